@@ -1,1 +1,1 @@
-"""The records that nodes exchange and the decisions that they take. No I/O, no clock."""
+"""This package holds the nodes' messages and decisions. It does no I/O and reads no clock."""

@@ -1,8 +1,8 @@
-"""HOST:PORT, where the host is a name, an IPv4 address, or an IPv6 address in brackets.
+"""An address is HOST:PORT, where the host is a name, an IPv4 address, or IPv6 in brackets.
 
-Nodes pass on each other's addresses. The type makes one safe to put in a URL, a header or a log,
-and no more: `[..]:1` fits it. No pattern could show that an address leads anywhere, so whoever
-uses one treats a host that makes no sense like a host that doesn't answer.
+Nodes pass on each other's addresses. This type guarantees only that an address is safe to put in a
+URL, a header or a log: `[..]:1` is accepted, for example. No pattern could show that an address is
+reachable, so callers treat a malformed host like a host that doesn't answer.
 """
 
 from typing import Annotated

@@ -1,17 +1,17 @@
-"""The hash chain over the log's changes, and the one rule by which a store follows a log.
+"""This module defines the log's hash chain, and the rule by which a store follows a log.
 
-Every change of the log adds a *link*, which names the hash of the link before it. A restore's link
-names the last state that the stores saw, and not whatever etcd held. A link can therefore be taken
-from any source: it is the right one if its hash is the one that the next link names.
+Every change of the log adds a *link*, which contains the hash of the previous link. The parent of a
+restore's link is the last state that the stores saw, whatever etcd held. A link can be fetched from
+any source, because the next link's hash of it proves that it is genuine.
 
-What a store could lose by following a log is its `Place`: its head, with every commit before it,
-and the versions that are kept. A store follows a log only if a link of that log has the store's
-place. Fences and compactions that only this store saw don't hold it back, as they hold no weights.
+A store's `Place` is what the store could lose by following a log: its head, with every commit
+before the head, and the kept versions. A store follows a log only if some link of that log has the
+store's place. Fences and compactions that only this store saw are ignored, as they hold no weights.
 
 A store on any other branch refuses the log and deletes nothing, until an operator *merges* that
-branch, by `restore` or by `branches --rejoin`. The merging link names the store's place, and the
-same change sets the branch's versions aside, so that no store deletes them. Only an operator
-releases them.
+branch with `restore` or `branches --rejoin`. The merging link names the store's place, and the same
+change sets the branch's versions aside. No store deletes those versions until an operator releases
+them.
 """
 
 from collections.abc import Iterable
@@ -23,8 +23,8 @@ from msgspec.structs import replace
 from weightrelay.errors import Missing, OtherLog
 from weightrelay.protocol.log import Branch, Chain, Link, LogState, Place, changed
 
-# A state carries its own link and the ones just before. So a store that is only a few changes
-# behind, as it is during a commit, proves the descent without asking anybody.
+# A state carries this many links, ending with its own. So a store that is only a few changes
+# behind, as it is during a commit, proves descent without any request.
 RECENT_LINKS = 8
 # Links are stored and fetched in segments of this many consecutive depths.
 SEGMENT_LINKS = 256
@@ -40,8 +40,9 @@ def segment_of(link: Link) -> int:
 
 
 def place_of(state: LogState) -> Place:
-    """Returns the state's place. That covers how often the keeps have changed, or else a version
-    that was kept, let go and kept again would seem to be back at the first keep's place."""
+    """Returns the state's place. The place includes how often the keeps have changed. Otherwise
+    keeping a version, letting it go and keeping it again would give the first keep's place again.
+    """
     kept = [it.head.attempt for it in (*state.keeps, *(each.chain for each in state.set_aside))]
     digest = _digest((state.keeps_revision, kept)) if kept else b""
     return Place(state.head.attempt if state.head else None, digest)
@@ -50,8 +51,8 @@ def place_of(state: LogState) -> Place:
 def recent_links(state: LogState) -> tuple[Link, ...]:
     """Returns the links that the state carries, oldest first.
 
-    A new log has none, and nor has one of the first five formats. Its chain begins with a link
-    that has no parent, which every node derives from the state in the same way.
+    A new log carries no links, and nor does a log in one of the first five formats. The chain of
+    such a log begins with a parentless link, which every node derives from the state alike.
     """
     return state.links or (Link(0, b"", place_of(state), b""),)
 
@@ -73,7 +74,7 @@ class Walk:
 
     @property
     def segment(self) -> int | None:
-        """The segment that has the next link, or None once the first link has been reached."""
+        """Returns the segment of the next link, or None once the walk has reached the first."""
         return self._depth // SEGMENT_LINKS if self._wanted and self._depth >= 0 else None
 
     def take(self, links: Iterable[Link]) -> list[Link]:
@@ -86,18 +87,19 @@ class Walk:
 
 
 def judge(link: Link, place: Place) -> bool | None:
-    """Says whether a log with this link has passed through `place`, or None if only older links
-    can tell. Versions only grow along a chain, so the search ends below the place's version."""
+    """Says whether a log with this link has passed through `place`, or None if only older links can
+    tell. Versions only grow along a chain, so a link below the place's version gives False."""
     if place == link.place or place in link.merged:
         return True
     return False if link.place.version < place.version else None
 
 
 def branches_of(mark: LogState, shared_version: int, state: LogState) -> tuple[Branch, ...]:
-    """Returns what must be set aside before a store with this `mark` may follow `state`.
+    """Returns the branches to set aside before a store with this `mark` may follow `state`.
 
-    That is the mark's versions after the last commit that the two share, and whatever the mark
-    keeps or has set aside that `state` doesn't. Each comes with the chain that it is built from.
+    They hold the mark's versions after the last commit that the two share, and any version that the
+    mark keeps or has set aside and `state` doesn't. Each branch includes the keyframe and deltas
+    that its versions are built from.
     """
     branches = []
     for chain in (it for it in mark.chains if it.head.version > shared_version):

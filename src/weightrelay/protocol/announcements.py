@@ -1,16 +1,18 @@
-"""What nodes say to each other about pieces.
+"""This module defines the messages with which nodes announce, request and send pieces.
 
-A node that wants pieces subscribes to a few others, which are its sources. A source announces what
-it holds, and the subscriber requests only that. Every request is answered at once, with the item or
-with a refusal, and nobody fetches on a subscriber's behalf. So a source that is silent has failed.
+A node that wants pieces subscribes to a few other nodes, which are its *sources*. A source
+announces what it holds, and the subscriber requests only what was announced. A source answers every
+request at once, with the item or with a refusal, and never fetches on a subscriber's behalf. So a
+source that stays silent has failed.
 
-An *item* is a manifest or a piece. A *series* is the items of one attempt to publish: either its
-own pieces, or its *compacted* ones, which hold the whole version with no base. A compacted piece
-is also called a snapshot piece. Between workers those are copied in bulk: see `donors.py`.
+An *item* is a manifest or a piece. A *series* is a set of items of one attempt to publish: either
+the manifest and the trainer's pieces, or the *compacted* pieces, which hold the whole version with
+no base. A compacted piece is also called a snapshot piece. Workers copy snapshot pieces from each
+other in bulk: see `donors.py`.
 
-Sets of items are bitmaps, one for each series, and are held as Python integers. At 1 TB one is
-16 kB long. `&`, `|` and `^` then take a microsecond, but `~`, `>>` and whatever has a negative
-operand take ten, so what is done for each piece avoids those.
+Sets of items are bitmaps, one for each series, held as Python integers. At 1 TB a bitmap is 16 kB
+long. `&`, `|` and `^` then take a microsecond, but `~`, `>>` and any operation with a negative
+operand take ten, so code that runs for each piece avoids the slow operations.
 """
 
 import re
@@ -29,9 +31,9 @@ from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import MAX_SEAL_BYTES
 
 ALL = -1  # the bitmap that has every bit set, however many pieces there turn out to be
-ALL_PIECES = ~1  # and not the manifest
+ALL_PIECES = ~1  # every piece, without the manifest
 
-MAX_BYTES_PER_S = 1 << 48  # of a link
+MAX_BYTES_PER_S = 1 << 48  # the highest rate that a link can be said to have
 MAX_OUTLINE_BYTES = 768 << 10
 _SET_BYTE = re.compile(rb"\0*+[^\0]")  # A run of zeros is skipped far faster than it is searched.
 
@@ -40,7 +42,7 @@ Position = Annotated[int, msgspec.Meta(ge=0, le=MAX_PIECES)]
 
 
 class Series(NamedTuple):
-    """One attempt's manifest and the trainer's pieces, or else its snapshot pieces.
+    """A series is one attempt's manifest and trainer's pieces, or else its snapshot pieces.
 
     The manifest has position 0 in a bitmap, and piece `i` has position `i + 1`.
     """
@@ -59,9 +61,9 @@ class Series(NamedTuple):
         return map(self.item_at, positions(bits))
 
 
-@lru_cache(maxsize=64)  # One piece's arrival asks a dozen times.
+@lru_cache(maxsize=64)  # Handling one piece's arrival calls this a dozen times.
 def locate(item: Item) -> tuple[Series, int]:
-    """An item's series, and its position there."""
+    """Returns an item's series, and the item's position in that series' bitmaps."""
     if isinstance(item, Attempt):
         return Series(item), 0
     return Series(item.attempt, item.compacted), item.index + 1
@@ -79,7 +81,9 @@ def lowest_bits(bits: int, count: int) -> int:
         bits &= (1 << bits.bit_length() + count) - 1
     if bits.bit_count() <= count:
         return bits
-    rest, end = bits, 0  # `rest` begins at `end`, and has the first bit that is one too many.
+    # This is a binary search for the first set bit beyond `count`. `rest` is the part of the bitmap
+    # that contains that bit, and begins at position `end`.
+    rest, end = bits, 0
     while width := rest.bit_length() // 2:
         if (low_count := (low := rest & (1 << width) - 1).bit_count()) > count:
             rest = low
@@ -93,7 +97,8 @@ def without(bits: int, others: int) -> int:
 
 
 def positions(bits: int) -> Iterator[int]:
-    """A byte at a time, since each operation on the whole integer would copy it."""
+    """Yields the positions of the set bits, lowest first. It scans bytes, because each operation on
+    the whole integer would copy the integer."""
     first = lowest(bits) if bits else 0
     for match in _SET_BYTE.finditer(pack(bits >> first)):
         byte, start = match[0][-1], first + 8 * (match.end() - 1)
@@ -103,7 +108,8 @@ def positions(bits: int) -> Iterator[int]:
 
 
 def bitmap_of(indexes: Collection[int]) -> int:
-    """Of these pieces. Setting each bit in the integer itself would copy it each time."""
+    """Returns the bitmap of the pieces with these indexes. It fills a bytearray, because setting
+    each bit in an integer would copy the integer each time."""
     bitmap = bytearray(max(indexes, default=0) // 8 + 1)
     for index in indexes:
         bitmap[index // 8] |= 1 << index % 8
@@ -111,9 +117,9 @@ def bitmap_of(indexes: Collection[int]) -> int:
 
 
 def locate_all(items: Sequence[Item]) -> tuple[Series, int]:
-    """Returns the series of these items, which must all have the same, and their bitmap."""
+    """Returns the series and the bitmap of these items, which must all be of one series."""
     places = [item.index + 1 if isinstance(item, PieceName) else 0 for item in items]
-    first = min(places)  # Only the last shift then makes a long integer.
+    first = min(places)  # With this offset, only the last shift makes a long integer.
     return locate(items[0])[0], reduce(or_, (1 << place - first for place in places)) << first
 
 
@@ -126,7 +132,7 @@ def unpack(bitmap: bytes) -> int:
 
 
 class ItemSet:
-    """A set of items, kept as bitmaps. Its listeners are told of each series that changes."""
+    """Holds a set of items as bitmaps, and calls its listeners with each series that changes."""
 
     def __init__(self, items: Iterable[Item] = ()) -> None:
         self._bits: dict[Series, int] = {}
@@ -180,29 +186,36 @@ class _Message(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Ping(_Message, frozen=True, tag=0):
-    """A subscriber's heartbeat. The source sends it back."""
+    """A subscriber sends this heartbeat, and the source echoes it."""
 
 
 class Leaving(_Message, frozen=True, tag=11):
-    """A connection over the link is to be made again, with a new certificate. A relay may ask for
-    this. A store says it between two replies and then sends no more, so nothing is on its way when
-    the relay hangs up."""
+    """This message ends a connection over the link, so that it reopens with a new certificate.
+
+    A relay may send it to ask for that. A store sends it between two replies and then sends nothing
+    more, so no data is in flight when the relay closes the connection.
+    """
 
 
-# From a subscriber to a source.
+# A subscriber sends the following messages to a source.
 
 
 class Hello(_Message, frozen=True, tag=1):
-    """A subscriber says where it listens. A relay answers a worker with peers, and a peer
-    subscribes back. A store learns whose notes a relay is to be given."""
+    """A subscriber introduces itself with the address at which it listens.
+
+    A relay answers a worker with a list of peers, and a peer subscribes back. A store uses the
+    address to decide which other relays' notes to forward to this relay.
+    """
 
     address: Address
-    part_tag: int = 0  # the same for workers that hold the same part of the model: 0 for all of it
-    stages: int = 1  # of its replica, or 0 if that is split by patterns
-    # The rest is for a worker that accepts no inbound connection: see `reach.py`.
+    # This is equal for workers that hold the same part of the model, and 0 for the whole model.
+    part_tag: int = 0
+    stages: int = 1  # the number of stages in its replica, or 0 if that is split by patterns
+    # The remaining fields are for a worker that accepts no inbound connection: see `reach.py`.
     is_unreachable: bool = False
-    is_alone: bool = False  # It has no peer at all.
-    most_guests: int = 0  # A peer is to accept it only if that has fewer such subscribers.
+    is_alone: bool = False  # The worker has no peer at all.
+    # A peer accepts the worker only if it has fewer unreachable subscribers than this.
+    most_guests: int = 0
 
 
 class Request(_Message, frozen=True, tag=2):
@@ -211,9 +224,9 @@ class Request(_Message, frozen=True, tag=2):
 
 
 class StandingRequest(_Message, frozen=True, tag=9):
-    """A relay asks a store to send these items of a pending version as each arrives there.
+    """A relay asks a store to push these items of a pending version as soon as each arrives.
 
-    That saves the round trip over the link that an announcement and a request would take.
+    Pushing saves the round trip over the link that an announcement and a request would take.
     """
 
     series: Series
@@ -221,50 +234,63 @@ class StandingRequest(_Message, frozen=True, tag=9):
 
 
 class Due(_Message, frozen=True, tag=10):
-    """These items of a standing request have been announced by some store, so they are now owed
-    like any that were requested. The store refuses those that it has neither sent nor holds."""
+    """A relay says that some store has announced these items of a standing request.
+
+    The items are now owed, with a deadline, like any requested item. The store refuses each item
+    that it has not sent and does not hold.
+    """
 
     series: Series
     items: Bitmap
 
 
 class Stalled(_Message, frozen=True, tag=3):
-    """The subscriber needs these items, and nobody is bringing them.
+    """A subscriber reports that it needs these items, and that no source is sending them.
 
-    The source repeats its announcement, since the subscriber has struck out whatever was refused,
-    and the cause may have passed. A relay may also decide to show a worker more.
+    The source repeats its announcement, because the subscriber has forgotten any item that was
+    refused, and the cause of the refusal may have passed. A relay may also decide to announce more
+    items to the worker.
     """
 
     series: Series
     needed: Bitmap
-    needs_later: bool = False  # the later versions too, which no peer of this worker seems to hold
+    # The worker needs the later versions too, and none of its peers seems to hold them.
+    needs_later: bool = False
     is_bootstrapping: bool = False
-    only_if_held: bool = False  # It has another way, so nothing is to cross the link for this.
-    # Items do arrive, but it is mostly idle, and no peer has these. That counts only for a rescue.
+    # The worker has an alternative, so the relay must not download these items over the link.
+    only_if_held: bool = False
+    # Items arrive, but the worker is mostly idle, and no peer has the needed items. Such a report
+    # counts only towards `Tracker.rescue`.
     is_dripping: bool = False
-    # With that, for a delta: these are all that it lacks, and they come too slowly for the 30 s.
+    # This is set together with `is_dripping` if a delta is arriving too slowly for the 30 s
+    # deadline. `needed` then lists every item that the worker lacks.
     is_late: bool = False
-    is_the_rest: bool = False  # of a keyframe, nearly all of which the worker has found on its host
-    is_repeated: bool = False  # An urgent report of a second or two ago has brought nothing.
-    is_ahead: bool = False  # It is no stall: these are the next pieces that a `Lacking` asked for.
+    # The worker has found nearly all of this keyframe on its own host, and needs only the rest.
+    is_the_rest: bool = False
+    # The worker sent an urgent report a second or two ago, and has received nothing since.
+    is_repeated: bool = False
+    # This is not a stall: the worker lists the pieces that it needs next, as a `Lacking` asked.
+    is_ahead: bool = False
 
 
 class Waiting(_Message, frozen=True, tag=20):
-    """A worker tells its relays that it awaits items which none of its peers has.
+    """A worker tells its relays that it is waiting for items which none of its peers has.
 
-    It says so each second, also while other items arrive, so no relay can keep it quiet by sending
-    one now and then. Unlike `Stalled` it asks for no help: it only shows that the series is needed.
+    The worker sends this every second, even while other items arrive, so a relay can't suppress it
+    by sending an item now and then. Unlike `Stalled`, it asks for no help, and only shows that the
+    series is needed.
     """
 
     series: Series
-    is_late: bool  # It has been saying so for as long as a stall takes.
-    has_nothing: bool = False  # It needs this whole keyframe, and nobody offers it any weights.
+    is_late: bool  # The worker has been waiting for as long as the stall timeout.
+    # The worker needs this whole keyframe, and no source offers it any weights.
+    has_nothing: bool = False
 
 
 class Pace(_Message, frozen=True, tag=40):
-    """A relay tells a store how fast it may send on this connection. See `pacing.py`."""
+    """A relay sets a store's rate limit on this connection. See `pacing.py`."""
 
-    bytes_per_s: Annotated[int, msgspec.Meta(ge=1, le=1 << 62)] | None  # None lifts the cap.
+    bytes_per_s: Annotated[int, msgspec.Meta(ge=1, le=1 << 62)] | None  # None lifts the limit.
 
 
 class WarmUp(_Message, frozen=True, tag=45):
@@ -272,33 +298,35 @@ class WarmUp(_Message, frozen=True, tag=45):
 
 
 class Fitness(_Message, frozen=True, tag=44):
-    """A relay tells another of its region whether its NIC is too slow for a share of the link.
+    """A relay tells the other relays of its region whether its NIC is too slow to share the link.
 
-    It says so as a subscriber. As a source it could only queue the news behind the very pieces that
-    it is slow to send. See `yielding.py`.
+    The relay sends this as a subscriber. If it sent it as a source, the message would queue behind
+    the very pieces that the relay is slow to send. See `yielding.py`.
     """
 
     relay: Address
     is_slow: bool
-    uses_link: bool  # If not, the others may have its part of the region's limit.
+    # If False, the other relays may use this relay's share of the region's rate limit.
+    uses_link: bool
 
 
-# From a source to a subscriber.
+# A source sends the following messages to a subscriber.
 
 
 class Announcement(_Message, frozen=True, tag=4):
-    """It replaces the last one for the series, so an item that has been evicted just drops out."""
+    """A source lists the items of a series that it holds. Each announcement replaces the previous
+    one for the series, so an evicted item needs no message of its own."""
 
     series: Series
     held: Bitmap
-    crossing: Bitmap = b""  # Between relays: what the sender has requested over the link.
+    crossing: Bitmap = b""  # A relay tells other relays which items it has requested over the link.
 
 
 class Block(_Message, frozen=True, tag=5):
-    """Part of the reply to a request. The blocks of two replies are never interleaved.
+    """A block is part of the reply to a request. The blocks of two replies never interleave.
 
-    A piece is usually one block. Several such blocks of one series in one frame are a *pack*, which
-    the subscriber checks and accounts for together.
+    A piece is usually one block. Several such blocks of one series in one frame form a *pack*,
+    which the subscriber checks and accounts for as a unit.
     """
 
     series: Series
@@ -308,7 +336,7 @@ class Block(_Message, frozen=True, tag=5):
 
 
 class Refusal(_Message, frozen=True, tag=6):
-    """The other reply to a request. It may follow some blocks, if the item turns out damaged."""
+    """A source refuses a request. A refusal may follow some blocks, if the item proves corrupt."""
 
     series: Series
     position: Position
@@ -316,16 +344,17 @@ class Refusal(_Message, frozen=True, tag=6):
 
 class PeerList(_Message, frozen=True, tag=7):
     addresses: Annotated[list[Address], msgspec.Meta(max_length=16)]
-    # These count the workers of the part that accept inbound connections, and those that don't.
+    # These count the workers with the same part that do and don't accept inbound connections.
     reachable: Annotated[int, msgspec.Meta(ge=0)] = 0
     unreachable: Annotated[int, msgspec.Meta(ge=0)] = 0
 
 
 class Lacking(_Message, frozen=True, tag=30):
-    """A relay holds none of what a worker asked for `only_if_held`, so it needn't wait for that.
+    """A relay says that it holds none of the items that a worker asked for with `only_if_held`.
 
-    With `ahead_bytes`, the series is a keyframe that the relay has no room to keep. The worker is
-    then to say which pieces it needs next, up to that many bytes ahead.
+    The worker can then stop waiting for them. If `ahead_bytes` is set, the series is a keyframe
+    that the relay has no room to keep. The worker must then say which pieces it needs next, up to
+    that many bytes ahead.
     """
 
     series: Series
@@ -333,55 +362,61 @@ class Lacking(_Message, frozen=True, tag=30):
 
 
 class PendingVersion(_Message, frozen=True, tag=8):
-    """The trainer has begun this attempt, so its pieces are worth fetching before the commit.
+    """A source says that the trainer has begun this attempt, whose pieces are worth prefetching.
 
-    This is a hint, and nobody signs it. The most that a false one can do is have a worker fill its
-    standby buffer with bits that no manifest will match.
+    The message is an unsigned hint. At worst, a false hint makes a worker fill its standby buffer
+    with bits that no manifest will match.
     """
 
     attempt: Attempt
-    base: Attempt | None  # only if it is a delta, and has the same layout as its base
-    ranges: Annotated[int, msgspec.Meta(ge=0, le=MAX_PIECES // PIECES_PER_RANGE)] = 0  # of a delta
-    # Only of a cluster's first version: see `outline.py`.
+    base: Attempt | None  # This is set only for a delta that has the same layout as its base.
+    # the delta's count
+    ranges: Annotated[int, msgspec.Meta(ge=0, le=MAX_PIECES // PIECES_PER_RANGE)] = 0
+    # Only a cluster's first version has an outline: see `outline.py`.
     outline: Annotated[bytes, msgspec.Meta(max_length=MAX_OUTLINE_BYTES)] = b""
-    # The message is sent again with this once all is coded: see `transfer/assembler.py`.
+    # Once all pieces are coded, the message is sent again with the seal: see
+    # `transfer/assembler.py`.
     seal: Annotated[bytes, msgspec.Meta(max_length=MAX_SEAL_BYTES)] = b""
 
 
 class Intake(_Message, frozen=True, tag=41):
-    """A busy relay tells the others of its region what it has received over the link in all."""
+    """A busy relay tells the region's other relays the total that it has received over the link."""
 
     received_bytes: Annotated[int, msgspec.Meta(ge=0, le=1 << 62)]
     capacity_bytes_per_s: Annotated[int, msgspec.Meta(ge=0, le=MAX_BYTES_PER_S)]  # see `pacing.py`
 
 
 class Congested(_Message, frozen=True, tag=42):
-    """A store has had to send much again. A relay passes this on to the others of its region."""
+    """A store reports many retransmissions. The relay forwards this to the other relays."""
 
 
 class Padding(_Message, frozen=True, tag=46):
-    """Bytes that a store sends only to open TCP's window. The relay drops them."""
+    """A store sends these bytes only to open TCP's congestion window. The relay drops them."""
 
     data: memoryview
 
 
 class WindowFull(_Message, frozen=True, tag=43):
-    """A store has mostly been waiting for room in the relay's socket buffers."""
+    """A store reports that it has mostly been limited by the relay's TCP receive window."""
 
 
-# Both ways.
+# The following messages travel in both directions.
 
 NOTE_SERIES = 5
 
 
 class Note(_Message, frozen=True, tag=21):
-    """What a relay would announce to another of its region that it can't hear. It sends this to
-    the stores, and they pass it on. So relays that are only cut off from each other can tell."""
+    """A note carries a relay's announcements to another relay of its region, through the stores.
+
+    A relay sends notes when it can't hear the other relay directly. So two relays can tell a
+    partition between them from a crash.
+    """
 
     relay: Address
-    # Of its newest series. None if they are as before, and it is just a heartbeat.
+    # These cover the relay's newest series. None means no change, so the note is only a heartbeat.
     announcements: Annotated[list[Announcement], msgspec.Meta(max_length=NOTE_SERIES)] | None
-    is_fresh: bool = True  # If not, a store has kept it for a relay that has only now subscribed.
+    # This is False if a store has kept the note for a relay that has only now subscribed.
+    is_fresh: bool = True
 
 
 FromRelay = StandingRequest | Due | Note | Pace | WarmUp | Fitness

@@ -1,7 +1,8 @@
-"""The changes of the log by which a publisher or a rollback takes the fence and commits a version.
+"""This module has the changes by which a publisher or a rollback takes the fence and commits.
 
-Only the holder of the fence can commit, and taking the fence ends every earlier attempt. A rollback
-also leaves a hold, which keeps the trainer from taking the fence back until an operator lifts it.
+The fence is a fencing token: only its holder can commit, and taking it aborts every earlier
+attempt. A rollback also leaves a *hold*, which keeps the trainer from taking the fence back until
+an operator lifts the hold.
 """
 
 import msgspec
@@ -27,10 +28,11 @@ def take_fence(
     rolling_back_to: int | None = None,
     after_rollback: int | None = None,
 ) -> LogState:
-    """Ends every attempt made so far. With `replacing`, only if that token still holds it.
+    """Gives the fence to `token`, which aborts every earlier attempt.
 
-    A rollback's hold begins here and not at its commit, since this is what ends the trainer, whose
-    restart would take the fence back.
+    With `replacing`, the change succeeds only if that token still holds the fence. A rollback's
+    hold begins here and not at its commit, because losing the fence stops the trainer, and a
+    restarted trainer would take the fence back.
     """
     if state.fence_holder == token:
         return state
@@ -38,7 +40,7 @@ def take_fence(
         raise BadLog(f"a restore of the log has not finished: wait for it, or {RESTORE_ADVICE}")
     if replacing is not None:
         check_fence(state, replacing)
-    if state.prepared:  # It may have been served, and the log have gone back since.
+    if state.prepared:  # The prepared version may have been served before the log went backwards.
         raise Unavailable(
             f"version {state.prepared.entry.version} is being committed, which the stores do as"
             " soon as the bucket takes their mark"
@@ -61,10 +63,11 @@ def take_fence(
 
 
 def next_hold(state: LogState, rolling_back_to: int) -> int:
-    """The number of the version that the rollback makes, unless another rollback has had that.
+    """Returns the number of a rollback's hold, which no earlier rollback has used.
 
-    So an `after_rollback` that is left in a trainer's script can't lift a later hold. A rollback
-    that is only run again keeps its number.
+    It is normally the number of the version that the rollback makes. Numbers are unique so that an
+    `after_rollback` left in a trainer's script can't lift a later hold. A retry of the same
+    rollback keeps its number.
     """
     is_repeated = state.is_rolling_back and state.rolling_back_to == rolling_back_to
     unused = state.hold if is_repeated else max(state.hold, state.last_hold) + 1
@@ -103,11 +106,12 @@ def commit(state: LogState, token: int, entry: Entry, base: Entry | None) -> Log
 
 
 def prepare(state: LogState, token: int, entry: Entry, base: Entry | None) -> LogState:
-    """With a bucket, a commit takes two steps, and the bucket gets a mark between them.
+    """Prepares a commit. A cluster with a bucket commits in two phases, and this is the first.
 
-    So a log that goes back over a version that was served either falls short of that mark, and is
-    refused, or still has the version prepared. Nobody can then take the fence before it is
-    committed again. Either way its number can't go to other weights, whatever disks have forgotten.
+    Between the phases the bucket gets a high-water mark. If the log later loses a version that was
+    served, the log is either behind that mark, and is refused, or still has the version prepared.
+    In the second case nobody can take the fence until the version is committed again. Either way
+    the version's number can't be reused for other weights, whatever the disks have lost.
     """
     if has_decided(state, entry):
         return state
@@ -116,7 +120,7 @@ def prepare(state: LogState, token: int, entry: Entry, base: Entry | None) -> Lo
 
 
 def commit_prepared(state: LogState, marked: Prepared) -> LogState:
-    """Any store does this, once the bucket has the mark."""
+    """Completes a prepared commit. Any store may do this once the bucket has the mark."""
     if state.prepared != marked:
         return state
     return _committed(state, marked.entry, is_keyframe=marked.is_keyframe)

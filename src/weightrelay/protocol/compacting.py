@@ -1,7 +1,8 @@
-"""The changes of the log that record a compacted keyframe, and release the versions before it.
+"""This module has the changes of the log that record a compacted keyframe and release old versions.
 
 A compaction takes two changes. The first names the version, so that every store compacts the same
-one. The second records the keyframe once two machines hold it, and releases older chains.
+version. The second records the keyframe once two machines hold it, and releases older chains, which
+lets the stores delete them.
 """
 
 from operator import attrgetter
@@ -14,10 +15,12 @@ from weightrelay.protocol.manifest import Entry
 
 
 def version_to_compact(state: LogState, every: int) -> int | None:
-    """One is due once the chain is long, or outweighs a keyframe.
+    """Returns the version to compact next, or None if no compaction is due.
 
-    Stores that are late don't take the head. The older chain stays until the new keyframe gives
-    the last `every` versions, so a disk would need room for that many more deltas as they are late.
+    A compaction is due once the chain has `every` deltas, or its deltas outweigh a keyframe. Stores
+    that are late choose an older version than the head. The older chain stays until the last
+    `every` versions can be built from the new keyframe, so compacting the head would need room for
+    one more delta for each version by which the stores are late.
     """
     if state.head is None or state.compacting is not None or state.version <= state.given_up:
         return None
@@ -31,7 +34,7 @@ def version_to_compact(state: LogState, every: int) -> int | None:
 
 
 def begin_compaction(state: LogState, every: int, entry: Entry | None = None) -> LogState:
-    """Names a committed version as the next keyframe, if one is due. By default it is the head."""
+    """Names `entry`, by default the head, as the next keyframe, if a compaction is due."""
     entry = entry or state.head
     if entry is None or version_to_compact(state, every) is None:
         return state
@@ -41,7 +44,8 @@ def begin_compaction(state: LogState, every: int, entry: Entry | None = None) ->
 
 
 def record_keyframe(state: LogState, keyframe: Keyframe, every: int = 1) -> LogState:
-    """Only once two machines hold it and the chain after it: this releases an older chain."""
+    """Records a compacted keyframe, and releases older chains. Call this only once two machines
+    hold the keyframe and the deltas after it."""
     if state.compacting != keyframe.entry or state.is_older_chain_pinned:
         return state
     state = changed(state, keyframes=(*state.keyframes, keyframe), compacting=None)
@@ -49,32 +53,37 @@ def record_keyframe(state: LogState, keyframe: Keyframe, every: int = 1) -> LogS
 
 
 def expire_ended_chains(state: LogState, every: int) -> LogState:
-    """A trainer that sends many keyframes leaves no compaction to release the old ones."""
+    """Releases the chains that the last `every` versions don't need. If the trainer sends many
+    keyframes, no compaction runs, so nothing else would release those chains."""
     if not state.ended:
         return state
     return release_older_chain(state, _oldest_to_keep(state, every), every)
 
 
 def _oldest_to_keep(state: LogState, every: int) -> Keyframe:
-    """While disks have room. The keyframe before the newest stays for whoever is still fetching
-    that. Large deltas are compacted sooner than `every` versions, and they are what a rollback is
-    for. So older keyframes stay too, as far back as the last `every` versions need.
+    """Returns the oldest keyframe to retain while the disks have room.
+
+    The keyframe before the newest stays, for nodes that are still fetching it. Older keyframes stay
+    too, as far back as the last `every` versions need. That is because large deltas trigger an
+    early compaction, and those are the versions that an operator is likely to roll back.
     """
     kept = state.kept_keyframes
-    if state.restored > state.version - every + 1:  # Numbers that it skipped are no versions.
+    # The numbers that a restore skipped don't count as versions.
+    if state.restored > state.version - every + 1:
         return kept[0]
     return min(state.oldest_needed(every), kept[-2], key=attrgetter("version"))
 
 
 def release_older_chain(state: LogState, kept: Keyframe, versions: int = 1) -> LogState:
-    """Releases all before `kept`, unless this many of the last versions, or a rollback, need it."""
+    """Releases all before `kept`, unless the last `versions` versions or a rollback need any."""
     if kept not in state.kept_keyframes[1:] or kept.version > state.oldest_needed(versions).version:
         return state
     return changed(released_before(state, kept))
 
 
 def released_before(state: LogState, oldest: Keyframe) -> LogState:
-    """Only the oldest ever go: readers learn from the floor alone that their keyframe has."""
+    """Returns the state without the versions before `oldest`. Versions are released only from the
+    old end, because readers tell from the floor alone that their keyframe has been released."""
     if state.head is None or oldest.version > state.version:
         raise Corrupt("the log names a keyframe that is later than its head")
     *ended, current = (
@@ -86,10 +95,11 @@ def released_before(state: LogState, oldest: Keyframe) -> LogState:
 
 
 def supersede_compaction(state: LogState) -> LogState:
-    """Lets a store delete a keyframe that it has finished, but that no second store has room for.
+    """Abandons the current compaction, because no second store has room for its keyframe.
 
-    The next compaction is of a later version than the head. If the same one could be named again,
-    it might be recorded on the word of a store that has since deleted it.
+    A store that has finished the keyframe may then delete it. The next compaction must be of a
+    later version than the current head. If the same version could be named again, its keyframe
+    might be recorded on the strength of an old answer from a store that has since deleted it.
     """
     if state.compacting is None:
         return state

@@ -1,9 +1,12 @@
-"""How a worker that is far behind catches up, if its region has lost the deltas that it lacks.
+"""This module decides how a lagging worker catches up if its region has lost the deltas it needs.
 
-Those would have to cross the link again, although its peers hold the head. So it first asks its
-relays only for what they hold. If they have none of it, or that brings nothing, it takes its peers'
-snapshots, as a new worker does. Peers may lie, and its NIC may be slow, so if that would miss the
-90 s, it has the deltas fetched after all.
+Those deltas would have to cross the link again, although the worker's peers hold the head. So the
+worker tries three ways in order:
+
+1. It asks its relays only for the deltas that they already hold.
+2. If the relays hold none, or send nothing, it copies its peers' snapshots, as a new worker does.
+3. Peers may lie, and the worker's NIC may be slow. If the copy would miss the 90 s deadline for
+   catching up, the worker has the relays download the deltas after all.
 """
 
 from collections import Counter
@@ -22,40 +25,41 @@ class Way(Enum):
     ANY_DELTAS = "by deltas, which may have to cross the link"
 
 
-# A relay that held the deltas would have rescued the worker at the stall before.
+# A relay that held the deltas would have rescued the worker (`Tracker.rescue`) one stall earlier.
 _STALLS_BEFORE_SNAPSHOTS = RESCUE_STALLS + 2
 _STALLS_BEFORE_ANY_DELTAS = 2
-_DUE_S = 83.0  # of the 90, for its stalls and its snapshots. Waking and the swap need the rest.
+# The stalls and the snapshots may take this much of the 90 s. Waking and the swap need the rest.
+_DUE_S = 83.0
 
 
 class Detour:
     def __init__(self) -> None:
         self.way = Way.HELD_DELTAS
-        self._stalls = Counter[Series]()  # since the last progress
-        self._all_stalls = Counter[Series]()  # since the last turn, whatever came between them
-        self._lacking: dict[str, Series] = {}  # by relay: what it has last said that it lacks
-        self.fill_s = _DUE_S  # that is left for the snapshots, when it turns to them
+        self._stalls = Counter[Series]()  # counted since the last progress
+        self._all_stalls = Counter[Series]()  # counted since the last change of way
+        self._lacking: dict[str, Series] = {}  # the series that each relay last said that it lacks
+        self.fill_s = _DUE_S  # the time left for snapshots when the worker turns to them
 
     def stalled(self, series: Series, *, has_snapshots: bool) -> bool:
-        """Returns whether the worker can do without what its relays lack."""
+        """Counts a stall, and returns whether the worker can do without what its relays lack."""
         self._all_stalls[series] += 1
         self._stalls[series] += has_snapshots or self.way is Way.SNAPSHOTS
         if self.way is Way.HELD_DELTAS and self._stalls[series] >= _STALLS_BEFORE_SNAPSHOTS:
             self._take_snapshots(series)
         elif self.way is Way.SNAPSHOTS and self._stalls[series] >= _STALLS_BEFORE_ANY_DELTAS:
             self._turn(Way.ANY_DELTAS)
-            return True  # It is leaving that series.
+            return True  # The worker is abandoning that series.
         return self.way is Way.SNAPSHOTS or (self.way is Way.HELD_DELTAS and has_snapshots)
 
     def lacking(self, relay: str, series: Series, relays: Collection[str]) -> None:
-        """`relays` are all that the worker is connected to."""
+        """Notes that a relay lacks a series. `relays` are all the worker's connected relays."""
         if self.way is Way.HELD_DELTAS and self._stalls[series]:
             self._lacking[relay] = series
             if all(self._lacking.get(it) == series for it in relays):
                 self._take_snapshots(series)
 
     def delivered(self, item: Item) -> None:
-        """As in the scheduler, a later version is no progress."""
+        """Resets the stall counts. As in the scheduler, a later delta doesn't count as progress."""
         for series in list(self._stalls):
             if is_compacted(item) or attempt_of(item).version <= series.version:
                 del self._stalls[series]

@@ -1,12 +1,12 @@
-"""Decides which peer a worker copies each span from, and defines the messages of that copy.
+"""This module chooses the peer from which a worker copies each span, and defines the messages.
 
-A *donor* is a peer that has announced spans of a snapshot on its subscription. Those spans don't
-travel on the subscription, where they would hold up deltas and be limited to one connection. They
-are copied in bulk on connections of their own (`worker/swarm/copier.py` and `donations.py`).
+A *donor* is a peer that has announced spans of a snapshot on its subscription. The spans don't
+travel on the subscription, where they would delay deltas and be limited to one connection. They are
+copied in bulk on separate connections (`worker/swarm/copier.py` and `donations.py`).
 
-So a worker keeps two tables of sources. `Donors` has the spans, and applies the scheduler's rules
-for deadlines to them. `WorkerScheduler` has everything else, and asks only relays for a span.
-See journal/bulk-joins.md.
+So a worker keeps two tables of sources. `Donors` schedules the spans from peers, with the
+scheduler's usual deadlines. `WorkerScheduler` schedules everything else, and requests spans only
+from relays. See journal/bulk-joins.md.
 """
 
 from collections import Counter
@@ -22,32 +22,38 @@ from weightrelay.protocol.scheduler import Scheduler
 from weightrelay.protocol.sources import PEER, SERVER, Kind, Pace, Source, State
 from weightrelay.protocol.timing import Timing
 
-MOST_OWED_SPANS = 24  # by one donor
-SIZE_TYPE = "<u4"  # of each number in `Copy.sizes`
-# A span counts towards a donor's depth only if it is this large. Smaller ones need no pipeline.
+MOST_OWED_SPANS = 24  # This limits the outstanding requests to one donor.
+SIZE_TYPE = "<u4"  # This is the dtype of each number in `Copy.sizes`.
+# A donor earns one more outstanding request for each this many bytes. Smaller spans need no
+# pipelining.
 _LEAST_SPAN_BYTES = 1 << 20
-# A donor that fails is left out for this long, by the number of its failures in a row. The first
-# may be only a connection that was closed for a new certificate.
+# These are the backoffs after a donor's consecutive failures. The first is zero, because that
+# failure may be only a connection that was closed for a new certificate.
 _BACKOFFS_S = (0.0, 4.0, 16.0, 60.0)
-_MOST_WRONG_SPANS = 2  # in a row. A sound donor's buffer may be patched under a span or two.
-# Each period of `Coding` leaves out the spans that were requested before it, and times the next.
+# A donor fails after more consecutive wrong spans than this. A healthy donor may send one or two,
+# if its buffer is patched during the copy.
+_MOST_WRONG_SPANS = 2
+# Each period of `Coding` skips the spans that were requested before it began, and times the next
+# spans. Once in this many periods, it tries the other encoding.
 _SETTLING_SPANS, _TIMED_SPANS, _PERIODS_PER_TRIAL = 24, 40, 32
-_FAST_BYTES_PER_S = 1e9  # Below this, coding costs the donors less than one core.
-_RAW_SHARE = 0.85  # of the coded rate. Behind a full NIC, raw spans reach 0.67 of it.
+_FAST_BYTES_PER_S = 1e9  # Below this rate, coding costs the donors less than one core.
+# Raw spans are chosen above this share of the coded rate. If the NIC is the limit, they reach 0.67.
+_RAW_SHARE = 0.85
 
 
 class CopyRequest(Request, frozen=True, tag=60):
-    """Asks a donor for one span. If it has moved on to `or_later`, it may send that version's."""
+    """Asks a donor for one span. A donor that has moved on to `or_later` may send that version."""
 
     or_later: Attempt | None = None
-    is_raw: bool = False  # Coding it would not make the copy quicker.
+    is_raw: bool = False  # The receiver has found that coding doesn't make the copy quicker.
 
 
 class Copy(Block, frozen=True, tag=61):
     """Carries one whole span. It has no checksum, since the receiver hashes what it stores.
 
-    If it is coded, `sizes` has the size of each chunk's coding, which is zero outside the donor's
-    part. If `sizes` is empty, the data is the part's chunks as they lie in the donor's buffer.
+    For a coded span, `sizes` has the size of each chunk's coding, which is zero for a chunk outside
+    the donor's part. If `sizes` is empty, the data is the part's raw chunks from the donor's
+    buffer.
     """
 
     sizes: Annotated[bytes, msgspec.Meta(max_length=4 * MAX_SPAN_CHUNKS)] = b""
@@ -58,21 +64,21 @@ CopyReplies = Annotated[list[Copy | Refusal], msgspec.Meta(max_length=MOST_OWED_
 
 
 class Coding:
-    """Chooses between coded and raw spans, by timing both in turn.
+    """Chooses between coded and raw spans, by timing each in turn.
 
-    A coded span has two thirds of the bytes, which wins where a NIC is the limit. Where cores are
-    the limit a raw one is as quick, and leaves the donor's cores to its rollouts. Neither end can
-    see which is the case, so a fast copy tries the other way now and then.
+    A coded span has two thirds of the bytes, so it wins where a NIC is the bottleneck. Where cores
+    are the bottleneck, a raw span is as quick, and leaves the donor's cores to its rollouts.
+    Neither end can see which case applies, so a fast copy tries the other encoding now and then.
     """
 
     def __init__(self) -> None:
         self.is_raw = False
-        self._bytes_per_s: dict[bool, float] = {}  # of the weights, by whether they were raw
+        self._bytes_per_s: dict[bool, float] = {}  # the rate of decoded bytes, keyed by `is_raw`
         self._spans = self._size_bytes = self._periods = 0
         self._began_s = 0.0
 
     def stored(self, size_bytes: int, now_s: float) -> None:
-        """Counts a span that has this size in the buffer, whichever way it came."""
+        """Counts a stored span, coded or raw. `size_bytes` is its size in the buffer."""
         self._spans += 1
         self._size_bytes += size_bytes
         if self._spans == _SETTLING_SPANS:
@@ -94,7 +100,7 @@ class Coding:
 class _Donor(Source):
     @property
     def depth(self) -> int:
-        """A donor may owe as many more spans as it has just sent, so a fast one is kept busy."""
+        """Grows the limit on requests by the spans just sent, which keeps a fast donor busy."""
         recent = min(self.sent.count, self.sent.size_bytes // _LEAST_SPAN_BYTES)
         return min(self.kind.depth + recent, MOST_OWED_SPANS)
 
@@ -102,10 +108,10 @@ class _Donor(Source):
 class Donors(Scheduler):
     def __init__(self, timing: Timing) -> None:
         super().__init__(timing=timing)
-        self._offers: dict[str, ItemSet] = {}  # of every peer, also while it is left out
+        self._offers: dict[str, ItemSet] = {}  # what each peer offers, even during its backoff
         self._left_out_until_s: dict[str, float] = {}
         self._failures, self._wrong_spans = Counter[str](), Counter[str]()
-        # This is called when a donor's requests are forgotten, so that its connections are closed.
+        # This callback closes a donor's connections when its outstanding requests are dropped.
         self.on_dropped: Callable[[str], None] = lambda _: None
 
     def offered(self, name: str, series: Series, spans: int) -> None:
@@ -116,13 +122,13 @@ class Donors(Scheduler):
             self.announced(name, series, spans)
 
     def left(self, name: str, now_s: float) -> None:
-        """The peer's subscription has ended."""
+        """Forgets a peer whose subscription has ended."""
         self._drop(name, now_s)
         for record in (self._offers, self._left_out_until_s, self._failures, self._wrong_spans):
             record.pop(name, None)
 
     def failed(self, name: str, now_s: float) -> None:
-        """Leaves a donor out for a while. It stays a peer, since its deltas may be sound."""
+        """Backs off from a donor. The donor stays a peer, since it may still deliver deltas."""
         if name in self._sources:
             self._drop(name, now_s)
             backoff_s = _BACKOFFS_S[min(self._failures[name], len(_BACKOFFS_S) - 1)]
@@ -136,7 +142,8 @@ class Donors(Scheduler):
             self.failed(name, now_s)
 
     def checked(self, name: str, item: Item, now_s: float, *, is_right: bool) -> None:
-        """A span that the donor delivered has been hashed. A wrong one is not asked of it again."""
+        """Records whether a delivered span had the right hash. The donor is not asked again for a
+        span that was wrong."""
         if name not in self._sources:
             return
         if is_right:
@@ -156,7 +163,7 @@ class Donors(Scheduler):
                 self.announced(name, series, self._offers[name][series])
 
     def forget_pace(self) -> None:
-        """The next copy may come days later, so it must not be held to the speed of the last."""
+        """Forgets the measured rate, which must not set the deadlines of a copy days later."""
         self._region_pace = Pace()
 
     def state_of(self, name: str) -> State:
@@ -169,7 +176,8 @@ class Donors(Scheduler):
 
 
 class WorkerScheduler(Scheduler):
-    """A worker's scheduler. It leaves its peers' spans to `donors`, and answers for both."""
+    """Schedules a worker's requests. It delegates spans from peers to `donors`, and its queries
+    cover both tables."""
 
     def __init__(self, timing: Timing) -> None:
         super().__init__(timing=timing)
@@ -185,7 +193,7 @@ class WorkerScheduler(Scheduler):
         return super().disconnected(name, now_s)
 
     def copied(self, item: Item, size_bytes: int, now_s: float) -> None:
-        """A span from a donor is progress, like any delivery from a peer."""
+        """Counts a span from a donor as progress, like any other delivery from a peer."""
         self._from_peers.append((now_s, size_bytes))
         self._put_off_stalls(item, size_bytes, now_s)
 
@@ -194,7 +202,7 @@ class WorkerScheduler(Scheduler):
         return next((it for it in (State.OVERDUE, State.SENDING) if it in states), State.IDLE)
 
     def available(self, series: Series) -> int:
-        if series.compacted:  # The two tables change apart, so the union can't be remembered.
+        if series.compacted:  # The two tables change independently, so their union can't be cached.
             return self.available_from(series, (PEER, SERVER))
         return super().available(series)
 

@@ -1,19 +1,21 @@
-"""Which host of a replica is its first, when a spare could be too.
+"""This module elects a replica's leader, the *first host*, when a spare could lead too.
 
-Two first hosts would each gather hosts and serve versions of their own. So the first host holds a
-lease, which its region's relays record. A host *claims* it at every relay, and then reads the
-claims back. Of two that do so at once, one is sure to see the other. The relays decide nothing.
+Two first hosts would be a split brain: each would gather hosts and serve its own versions. So the
+first host holds a lease, which its region's relays record. A host *claims* the lease at every
+relay, and then reads the claims back. If two hosts claim at once, at least one sees the other. The
+relays decide nothing.
 
-Two relays have no majority, and a host can't tell a dead one from one across a split. So it takes
-the lease only from all the relays, or from the one that has the region's *casting vote*, which a
-majority of the stores lend to one relay at a time. It renews the lease in the same way, until all
-the relays have it on record as the first host, and have told the stores, as they may lose their
-disks.
+Two relays have no majority, and a host can't tell a dead relay from a partitioned relay. So a
+quorum is either all the relays, or the one relay with the region's *casting vote*. That vote is a
+tie-breaker which a majority of the stores lend to one relay at a time. A host needs a quorum to
+take the lease. It needs a quorum to renew the lease too, until all the relays have recorded it as
+the first host and have told the stores, since a relay may lose its disk.
 
-From then on any one relay is enough. So a host that might *succeed* another, which has not been
-heard to resign, needs the word of all the relays that its lease has run out.
+From then on any one relay can renew the lease. So before a host *succeeds* another that is not
+known to have resigned, all the relays must confirm that the old lease has expired.
 
-A rival counts if the relay with the vote names it, or if every relay does that could know of it.
+A rival's claim counts if the relay with the casting vote reports it, or if every relay that could
+know of the claim reports it.
 """
 
 from collections.abc import Callable, Iterable, Sequence
@@ -28,33 +30,35 @@ from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.weights.parts import MAX_PARTS, Part
 
 RENEW_EVERY_S = 1.0
-VOTE_S = 10.0  # for which a store lends its voice
+VOTE_S = 10.0  # A store lends its vote for this long.
 _FAILURES_IN_A_TURN = 3
-_TRIED_OF_EACH_RELAY = 2  # so that a relay that lies can't hide the true first host for long
+_TRIED_OF_EACH_RELAY = 2  # With this limit, a lying relay can't hide the true first host for long.
 
 _Hosts = Annotated[list[Host], msgspec.Meta(max_length=MAX_PARTS)]
 
 
 class Candidacy(msgspec.Struct, frozen=True, array_like=True):
-    """A host's question to a relay."""
+    """A host sends this to a relay, to claim the lease or to learn who has claimed it."""
 
     replica: Word
     host: Host
-    claims: bool  # If not, it withdraws any claim that was made from its address.
-    last_first: Host | None = None  # the last that it has followed
+    claims: bool  # If False, the host withdraws any claim that was made from its address.
+    last_first: Host | None = None  # the last first host that this host followed
     wants_hosts: bool = True
-    wants_vote: bool = False  # Some relay did not answer its last question.
+    wants_vote: bool = False  # Some relay did not answer the host's last request.
 
 
 class Roster(msgspec.Struct, frozen=True, array_like=True):
-    """The relay's answer, about that replica."""
+    """A relay answers a `Candidacy` with what it knows of that replica."""
 
-    hosts: _Hosts  # that it has heard from
+    hosts: _Hosts  # the hosts that the relay has heard from
     claimants: _Hosts
-    is_new: bool = False  # It has run for less than a term, so it may have forgotten a claim.
-    leading: _Hosts = []  # whose last word was that they are the first host
-    silent: _Hosts = []  # that have not said goodbye, and may be running out of its reach
-    vote_held_s: float | None = None  # for how long it has had the casting vote
+    # The relay has run for less than a term, so it may have forgotten a claim.
+    is_new: bool = False
+    leading: _Hosts = []  # the hosts whose last report said that they were the first host
+    # These hosts have not said goodbye, and may be running out of the relay's reach.
+    silent: _Hosts = []
+    vote_held_s: float | None = None  # how long the relay has held the casting vote
 
 
 class Ballot(msgspec.Struct, frozen=True, array_like=True):
@@ -65,19 +69,21 @@ class Ballot(msgspec.Struct, frozen=True, array_like=True):
 
 
 def term_s(head_lease_s: float) -> float:
-    """Of a claim. It outlasts a read of the head, so a cut from the relays costs no more."""
+    """Returns how long a claim lasts. A claim outlasts the lease on a read of the head, so a
+    partition from the relays stops a replica no sooner than it stops any worker."""
     return head_lease_s + 3 * RENEW_EVERY_S
 
 
 class Claims:
-    """A relay's record."""
+    """Holds the claims that one relay has received."""
 
     def __init__(self) -> None:
-        # By replica too, so that none can end another's. The longest silent come first.
+        # The key is the replica and the address, so that a host can't end a claim in another
+        # replica. The claims that were renewed longest ago come first.
         self._by_address: dict[tuple[str, str], tuple[Candidacy, float]] = {}
 
     def take(self, asked: Candidacy, now_s: float, head_lease_s: float) -> list[Host]:
-        """Returns that replica's claimants."""
+        """Records or withdraws a claim, and returns the replica's live claimants."""
         self._by_address.pop(key := (asked.replica, asked.host.address), None)
         if len(self._by_address) >= MAX_WORKERS:
             del self._by_address[next(iter(self._by_address))]
@@ -87,7 +93,7 @@ class Claims:
         return [claim.host for claim in live if claim.replica == asked.replica][:MAX_PARTS]
 
     def succeeded(self, firsts: Sequence[Row], now_s: float, head_lease_s: float) -> list[Row]:
-        """Of these first hosts, those whose claim has ended, and in whose place another serves."""
+        """Returns the first hosts whose claims have ended and whose successors are serving."""
         live = self._live(now_s, head_lease_s)
 
         def claims(row: Row) -> bool:
@@ -108,8 +114,11 @@ class Claims:
         address: str | None = None,
         may_speak_for: Callable[[str], bool] = lambda _: True,
     ) -> None:
-        """That worker has said goodbye, with the keys of the replicas that it may speak for.
-        One of its name at another address may still be running."""
+        """Drops the claims of a worker that has said goodbye.
+
+        Only claims in replicas that the worker's keys `may_speak_for` are dropped. If `address` is
+        given it must match too, since a worker of the same name may still be running elsewhere.
+        """
         for key, (claim, _) in list(self._by_address.items()):
             is_its_own = claim.host.name == name and address in (None, claim.host.address)
             if is_its_own and may_speak_for(claim.replica):
@@ -117,10 +126,10 @@ class Claims:
 
 
 def first_part(own: Host, others: Iterable[Host], listed: Sequence[Host]) -> str:
-    """The one that the first host has: stage 1, or the pattern that is listed or sorts first."""
+    """Returns the first host's part: stage 1, or the pattern that is listed or sorts first."""
     if (ours := Part.parse(own.part)).pattern is None:
         return str(Part(1, ours.count))
-    if listed:  # That host's flags may give it another pattern than the file does.
+    if listed:  # The listed host's flags may override the pattern in the configuration.
         return own.part if listed[0].name == own.name else listed[0].part
     return min(it.part for it in (own, *_peers(own, others)))
 
@@ -139,8 +148,11 @@ def is_quorum(rosters: Sequence[Roster], relay_count: int, least_held_s: float =
 
 
 def settling_s(head_lease_s: float) -> float:
-    """For how long a relay must have had the vote, to give the lease by itself. Stores that have
-    restarted may have lent it twice, and the other relay's hosts then still have a term."""
+    """Returns how long a relay must have held the casting vote before it can grant a lease alone.
+
+    Stores that have restarted may have lent the vote to both relays, and a lease that the other
+    relay granted must first run out.
+    """
     return (VOTE_S + term_s(head_lease_s)) * DRIFT_MARGIN
 
 
@@ -150,7 +162,7 @@ def may_claim(own: Host, rosters: Sequence[Roster], listed: Sequence[Host]) -> b
 
 
 def predecessors(own: Host, rosters: Sequence[Roster], last_first: Host | None) -> set[Host]:
-    """Other hosts that may have the lease, be it only at a relay that has not answered."""
+    """Returns the other hosts that may hold the lease, if only at a relay that hasn't answered."""
 
     def named_by(roster: Roster) -> set[Host]:
         known = (it for it in (*roster.silent, *roster.claimants) if it == last_first)
@@ -161,13 +173,14 @@ def predecessors(own: Host, rosters: Sequence[Roster], last_first: Host | None) 
 
 
 def may_succeed(hosts: set[Host], rosters: Sequence[Roster], relay_count: int) -> bool:
-    """Whether none of these can have a lease that is still running."""
+    """Says whether the relays confirm that none of `hosts` has an unexpired lease."""
     clear = [it for it in rosters if not it.is_new and hosts.isdisjoint(it.claimants)]
     return not hosts or len(clear) >= relay_count
 
 
 def possible_firsts(own: Host, rosters: Sequence[Roster], listed: Sequence[Host]) -> list[Host]:
-    """Other hosts, in the order to try them. A relay that has just started knows of no claim."""
+    """Returns the other hosts that may be the first host, in the order to try them. The list goes
+    beyond the claimants, because a relay that has just started knows of no claim."""
     part = first_part(own, (), listed)
     found = [*rivals(own, rosters), *(it for it in listed if it.part == part)]
     found = [it for it in found if it not in listed or it.name != own.name]
@@ -179,13 +192,13 @@ def possible_firsts(own: Host, rosters: Sequence[Roster], listed: Sequence[Host]
 
 
 def is_fitter(spare: Holding, holder: Holding) -> bool:
-    """Whether it should have the part instead, since it can serve where the holder can't. One that
-    is draining keeps its part until its rollouts have ended."""
+    """Says whether `spare` should take over the part, because it can serve where `holder` can't. A
+    holder that is draining keeps its part until its rollouts have ended."""
 
     def fitness(it: Holding) -> tuple[int, ...]:
-        # A spare swaps only when the replica does, so it falls behind with a holder that is stuck.
+        # A spare swaps only when the replica does, so it falls behind if the holder is stuck.
         can_catch_up = not (it.refusal and it.is_stuck)
-        # A spare's engine is untried, so hosts whose engines all fail take turns.
+        # A spare's engine is untested, so if all the hosts' engines fail, the hosts take turns.
         turns = it.engine_failures // _FAILURES_IN_A_TURN
         return bool(it.holds), not it.is_cut_off, not it.refusal, can_catch_up, -turns
 

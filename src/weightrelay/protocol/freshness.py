@@ -1,8 +1,9 @@
-"""May a worker admit a rollout? It must never be more than 3 versions behind the true head.
+"""This module decides whether a worker is fresh enough to admit a rollout.
 
-Commits are at least `interval = lease / 3` apart. So in the `age` seconds since a worker *asked*
-for a read, at most `1 + floor(age / interval)` versions can have been committed that the read
-doesn't show. Only durations on one machine's clock are used, never the time of day.
+A worker must never serve more than 3 versions behind the true head. Commits are at least `interval
+= lease / 3` apart. So in the `age` seconds since a worker *asked* for a read, at most `1 +
+floor(age / interval)` versions can have been committed that the read doesn't show. The rule uses
+only durations on one machine's clock, and never the time of day.
 """
 
 from dataclasses import dataclass
@@ -11,41 +12,44 @@ from enum import Enum
 from weightrelay.protocol.log import LogState
 
 MAX_BEHIND = 3
-# Allows for the publisher's clock running fast beside a worker's. Real clocks differ by 0.01%.
+# This allows for the publisher's clock running faster than a worker's. Real clocks drift by 0.01%.
 DRIFT_MARGIN = 1.02
-# However short the lease, a relay must have time to take over from a frozen one before workers are
-# 4 behind. `judge` doesn't count on this, since an older publisher doesn't keep to it.
+# However short the lease, a relay needs time to take over from a frozen relay before workers are 4
+# versions behind. `judge` doesn't rely on this interval, since older publishers don't observe it.
 LEAST_INTERVAL_S = 0.8
 
 
 @dataclass(frozen=True, slots=True)
 class Read:
-    """The head was `version` or lower at some moment after `asked_at_s`."""
+    """A read proves that the head was `version` or lower at some moment after `asked_at_s`."""
 
     version: int
     asked_at_s: float
-    lease_s: float  # that which commits are spaced by, or less
+    lease_s: float  # This is at most the lease by which the publisher spaces its commits.
 
     @classmethod
     def of(cls, state: LogState, asked_at_s: float, own_lease_s: float) -> "Read":
         return cls(state.version, asked_at_s, lease_in(state, own_lease_s))
 
     def merged(self, other: "Read") -> "Read":
-        """Answers overtake each other. The higher head with the later time is still true, but its
-        publisher may space commits by a shorter lease than the lower head showed."""
+        """Combines two reads, whose answers may have arrived out of order.
+
+        The higher version with the later time is still a true read. It gets the shorter lease,
+        because the higher version's publisher may space its commits more closely.
+        """
         later = max(self, other, key=lambda read: read.asked_at_s)
         higher = max(later, self, other, key=lambda read: read.version)
         return Read(higher.version, later.asked_at_s, min(later.lease_s, higher.lease_s))
 
 
 def lease_in(state: LogState, own_lease_s: float) -> float:
-    """The one in force, by which reads must be both judged and paced."""
+    """Returns the lease in force, which sets both a read's lifetime and the rate of reads."""
     return min(own_lease_s, state.lease_s or own_lease_s)
 
 
 class Verdict(Enum):
     ADMIT = "admit"
-    ASK = "ask"  # only a read issued from now on can tell
+    ASK = "ask"  # Only a read that is issued from now on can decide.
     BEHIND = "behind"
     CUT_OFF = "cut off"
 
@@ -63,7 +67,8 @@ def judge(read: Read, active: int, arrived_at_s: float, now_s: float) -> Verdict
 
 
 def earliest_commit_s(last_change_s: float, state: LogState) -> float:
-    """`last_change_s` is when the last commit, or the taking of the fence, was acknowledged."""
+    """Returns the earliest time at which the next commit keeps every worker's lease valid.
+    `last_change_s` is when the last commit, or the taking of the fence, was acknowledged."""
     if state.head is None and state.fence == 1:  # Nobody has served, or tried to commit, anything.
         return last_change_s
     wait_s = max(state.lease_s / MAX_BEHIND, state.former_lease_s)
@@ -71,5 +76,5 @@ def earliest_commit_s(last_change_s: float, state: LogState) -> float:
 
 
 def read_period_s(lease_s: float) -> float:
-    """How often relays read the head. A failover later, a worker's read is still fresh."""
+    """Returns how often relays read the head, so that a worker's read outlasts a failover."""
     return lease_s / MAX_BEHIND / 4

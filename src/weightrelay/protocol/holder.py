@@ -1,7 +1,8 @@
-"""Who holds a fence, for people to read. It is advice: no commit depends on it.
+"""This module describes the process that holds a fence. It is for people: no commit depends on it.
 
-Nothing here tells a publisher that has died from one that is in a long step, or cut off. Finding
-out would hold up every restart, so a holder is only ever said to have closed or not.
+Nothing here distinguishes a publisher that has died from a publisher that is in a long step or is
+partitioned. Finding out would delay every restart, so the record says only whether the holder has
+closed.
 """
 
 import msgspec
@@ -13,10 +14,12 @@ from weightrelay.protocol.reports import Text
 class Holder(msgspec.Struct, frozen=True):
     host: Text
     process: Natural
-    version: Natural = 0  # the last that it published
-    active_at_s: Natural = 0  # when it did that, or else opened, by its own host's time of day
+    version: Natural = 0  # the last version that the holder published
+    # This is when the holder last published, or else opened, by its own host's wall clock.
+    active_at_s: Natural = 0
     has_closed: bool = False
-    step: int | msgspec.UnsetType = msgspec.UNSET  # of that version, in case its manifest is lost
+    # This is the step of `version`, in case that version's manifest is lost.
+    step: int | msgspec.UnsetType = msgspec.UNSET
 
     def describe(self, time_of_day_s: int) -> str:
         ago = f"{max(time_of_day_s - self.active_at_s, 0):,} s ago"

@@ -1,8 +1,9 @@
-"""Versions that stay until they are let go: the changes to the log, and the room that they take.
+"""This module adds and removes the versions that an operator keeps, and computes their size.
 
-A *keep* is a chain of one keyframe, copied from the recent chains while the log still has it there.
-A release is a change of the same record. So either the keep comes first, and no later state shows
-its files as garbage, or it finds the version gone.
+A *keep* is one keyframe and the deltas that lead to the kept version. It is copied from the recent
+chains while the log still has them. Adding a keep and releasing old versions change the same
+record, so they can't race. Either the keep comes first, and no later state shows its files as
+garbage, or the keep finds that the version is gone.
 """
 
 from collections.abc import Iterable
@@ -15,12 +16,12 @@ from weightrelay.protocol.log import Chain, LogState
 
 # Every worker gets the whole state with each read of the head, and a keep adds about 270 bytes.
 MAX_KEEPS = 64
-# The last two keyframes, and the one that is being compacted.
+# A store needs room for the last two keyframes, and for the keyframe that is being compacted.
 _WORKING_KEYFRAMES = 3
 
 
 def add_keep(state: LogState, keep: Chain) -> LogState:
-    """It changes nothing if the log has released the keep's keyframe."""
+    """Adds a keep. The state is unchanged if the log has already released the keep's keyframe."""
     if keep.head.version in state.keep_versions:
         return _with_keeps(state, state.keeps)
     if keep.keyframes[0] not in state.kept_keyframes and keep not in state.spared:
@@ -35,14 +36,14 @@ def remove_keep(state: LogState, version: int) -> LogState:
 
 
 def _with_keeps(state: LogState, keeps: tuple[Chain, ...]) -> LogState:
-    """Even the same keeps make a new revision. Otherwise the opposite change could still land,
-    if it had timed out."""
+    """Sets the keeps, and makes a new revision even if they are unchanged. Otherwise an opposite
+    change that had timed out could still take effect later."""
     state = with_keeps(state, keeps)
     return replace(state, revision=state.revision + 1, keeps_revision=state.keeps_revision + 1)
 
 
 def with_keeps(state: LogState, keeps: tuple[Chain, ...]) -> LogState:
-    """Any other keep goes, unless a rollback has pinned it."""
+    """Replaces the keeps. A removed keep moves to `spared` if a rollback has pinned it."""
     pinned = (it for it in state.lasting if it.floor == state.pinned and it not in keeps)
     spared = tuple(it for it in pinned if state.rolling_back_to in (0, it.head.version))
     return replace(state, keeps=keeps, spared=spared)
@@ -54,13 +55,13 @@ def in_order(keeps: Iterable[Chain]) -> tuple[Chain, ...]:
 
 
 def keeps_bytes(*keeps: Chain) -> int:
-    """On each store. Those of one keyframe share it, and the deltas that they have in common."""
+    """Returns the keeps' size on each store, counting shared keyframes and deltas once."""
     longest = {keep.floor: keep for keep in in_order(keeps)}
     return sum(it.keyframes[0].size_bytes + _deltas_bytes(it) for it in longest.values())
 
 
 def publishing_bytes(state: LogState, every: int) -> int:
-    """What a store needs beside the keeps, if deltas stay as large as the recent ones."""
+    """Estimates the space that a store needs apart from the keeps, if deltas keep their size."""
     return _WORKING_KEYFRAMES * state.keyframes[-1].size_bytes + 2 * every * mean_delta_bytes(state)
 
 
@@ -74,7 +75,7 @@ def _deltas_bytes(chain: Chain) -> int:
 
 
 def room_advice(state: LogState) -> str:
-    """For stores that are full. It names only the remedies that would free something."""
+    """Returns advice for full stores, naming only the remedies that would free some space."""
     if state.head is None:
         return ""
     needed = state.oldest_needed(1)

@@ -1,4 +1,4 @@
-"""Names the labels that weightrelay itself gives a version."""
+"""This module names the labels that weightrelay itself gives a version."""
 
 from collections.abc import Mapping
 

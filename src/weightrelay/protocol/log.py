@@ -1,10 +1,9 @@
-"""The version log's one record, and the checks that a node makes on each read of it.
+"""This module defines the version log's single record, and the checks on each read of it.
 
 The changes that may be made to the record are in `committing.py`, `compacting.py`, `keeps.py`,
-`restoring.py` and `ancestry.py`. etcd swaps the record only if nobody else has since, so each
-change is one transaction over the head and the fence together. Each is also idempotent: applied to
-a state that already shows it, it returns that state. A change that timed out is settled by applying
-it again.
+`restoring.py` and `ancestry.py`. etcd applies a change by compare-and-swap, so each change is one
+transaction over both the head and the fence. Each change is also idempotent: applied to a state
+that already shows it, it returns that state. So a change that timed out can safely be retried.
 """
 
 from operator import attrgetter
@@ -24,7 +23,7 @@ _Lease = Annotated[float, msgspec.Meta(ge=0, le=86_400)]
 class Keyframe(msgspec.Struct, frozen=True, array_like=True):
     entry: Entry
     size_bytes: Natural
-    # Made by the stores from a chain. Otherwise the trainer published it without a base.
+    # This is True if the stores made the keyframe from a chain, and False if the trainer sent it.
     compacted: bool
 
     @property
@@ -33,7 +32,7 @@ class Keyframe(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Chain(msgspec.Struct, frozen=True, array_like=True):
-    """The versions from its first keyframe to its head, each a delta on the one before."""
+    """A chain is the versions from a keyframe to `head`, each a delta on the version before."""
 
     keyframes: Annotated[tuple[Keyframe, ...], msgspec.Meta(min_length=1)]  # oldest first
     head: Entry
@@ -44,21 +43,21 @@ class Chain(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Prepared(msgspec.Struct, frozen=True, array_like=True):
-    """A commit that is decided, and waits only for the bucket to have a mark of that."""
+    """A prepared commit is decided, and waits only for its high-water mark to reach the bucket."""
 
     entry: Entry
     is_keyframe: bool
 
 
 class Gap(msgspec.Struct, frozen=True, array_like=True):
-    """Numbers that a restore has skipped. They are no versions."""
+    """A gap is a run of numbers that a restore has skipped. No version has those numbers."""
 
     start: Natural
-    stop: Natural  # the version after them
+    stop: Natural  # the first version after the gap
 
 
 class Place(msgspec.Struct, frozen=True, array_like=True):
-    """What a state of the log asks the stores to hold. See `protocol/ancestry.py`."""
+    """A place identifies what a state of the log requires the stores to hold. See `ancestry.py`."""
 
     head: Attempt | None
     kept: bytes  # a hash of the versions that are kept or set aside, or empty if none are
@@ -69,19 +68,19 @@ class Place(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Link(msgspec.Struct, frozen=True, array_like=True):
-    """One change of the log. Its hash covers its fields, so they can never be added to."""
+    """A link is one change of the log. Its hash covers its fields, so none can ever be added."""
 
     depth: Natural  # how many links come before it
     parent: bytes  # the hash of the link before, or empty for the first
     place: Place
     state: bytes  # a hash of the whole state that the change made
-    merged: tuple[Place, ...] = ()  # from which an operator has let stores come over
+    merged: tuple[Place, ...] = ()  # the places of the branches that an operator merged here
 
 
 class Branch(msgspec.Struct, frozen=True, array_like=True):
-    """Versions that were committed or kept on another branch of the log, and are set aside."""
+    """A branch holds versions that were committed or kept on a fork of the log, and set aside."""
 
-    first: Natural  # The chain's earlier versions are held only to build the later ones from.
+    first: Natural  # The chain's versions before `first` are held only as bases for the later ones.
     chain: Chain
 
     @property
@@ -97,7 +96,8 @@ class Branch(msgspec.Struct, frozen=True, array_like=True):
         return f"{many if self.first < self.last else f'version {self.last}'} of branch {self.name}"
 
     def may_need(self, attempt: Attempt) -> bool:
-        """Decides by numbers alone, so that it holds even if a manifest is lost."""
+        """Says whether the branch may need this attempt's files. It compares only numbers, so it
+        works even if a manifest is lost."""
         head = self.chain.head.attempt
         return self.chain.floor <= attempt.version <= head.version and attempt.fence <= head.fence
 
@@ -111,45 +111,48 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     epoch: Natural = 0  # raised by each restore
     revision: Natural = 0  # raised by each change
     fence: Natural = 0
-    fence_holder: Natural = 0  # a random token, by which a publisher knows the fence as its own
+    fence_holder: Natural = 0  # This random token lets a publisher recognize the fence as its own.
     head: Entry | None = None
-    # Those of the head's chain, oldest first. There are usually two: see `record_keyframe`.
+    # These are the keyframes of the head's chain, oldest first. There are usually two.
     keyframes: tuple[Keyframe, ...] = ()
     compacting: Entry | None = None  # the version that the stores are making a keyframe of
     restoring: bool = False
-    # The fence holder's. A worker takes the lesser of this and its own, so they needn't agree.
+    # This is the fence holder's lease. A worker uses the shorter of this and its own lease, so the
+    # two settings needn't agree.
     lease_s: _Lease = 0.0
-    # If that has been shortened, the longer one, by which workers may still be counting.
+    # If the lease has been shortened, this is the longer lease, which workers may still be using.
     former_lease_s: _Lease = 0.0
-    # The keyframe that a rollback reads from. It is not released before the next commit or fence.
+    # A rollback reads from this keyframe, which is not released before the next commit or fence.
     pinned: Natural | None = None
-    # The head when a compaction was last given up. Only later versions are named for one.
+    # This was the head when a compaction was last abandoned. Only later versions may be compacted.
     given_up: Natural = 0
-    restored: Natural = 0  # the version that the last restore made. Numbers before it have gaps.
+    restored: Natural = 0  # The last restore made this version. There may be gaps before it.
     prepared: Prepared | None = None
-    # A rollback's number. Until this hold is lifted, no publisher gets the fence.
+    # This is the number of a rollback's hold. No publisher gets the fence until it is lifted.
     hold: Natural = 0
-    # The chains that the trainer's keyframes have ended, oldest first. They are kept only for
-    # rollbacks and exports, and for nodes that are still on their way to the last deltas.
+    # These chains were ended by keyframes from the trainer, and are listed oldest first. They are
+    # retained only for rollbacks and exports, and for nodes that are still fetching their deltas.
     ended: tuple[Chain, ...] = ()
-    # So many of the numbers just before `restored` are no versions. 0.2.0 added its earlier
-    # restores' to it, so such a gap may cover versions, which are then only kept for longer.
+    # The last restore skipped this many numbers just before `restored`. Release 0.2.0 added the
+    # counts of earlier restores, so its gap may cover real versions, which are then retained
+    # longer.
     skipped: Natural = 0
-    # Each version that stays until it is let go, with only the keyframe and deltas that make it.
-    # They are in order, and take no part in `chains` or `oldest_kept`. See `protocol/keeps.py`.
+    # Each keep is a version that stays until an operator lets it go, with only the keyframe and
+    # deltas that build it. Keeps are sorted, and don't affect `chains` or `oldest_kept`.
     keeps: tuple[Chain, ...] = ()
-    keeps_revision: Natural = 0  # raised by each change of those, which no commit can make up
-    earlier_gaps: tuple[Gap, ...] = ()  # those of the restores before the last, in order
-    last_hold: Natural = 0  # the highest that has been lifted or replaced
-    rolling_back_to: Natural = 0  # the version that `pinned` is for, if that is known
-    # A keep that was let go while a rollback had it pinned. It stays for as long as the pin.
+    # Only a change of the keeps raises this, so later commits can't hide the loss of such a change.
+    keeps_revision: Natural = 0
+    earlier_gaps: tuple[Gap, ...] = ()  # the gaps of the restores before the last, in order
+    last_hold: Natural = 0  # the highest hold that has been lifted or replaced
+    rolling_back_to: Natural = 0  # the rollback's target version, if that is known
+    # These keeps were let go while a rollback had them pinned. They stay for as long as the pin.
     spared: tuple[Chain, ...] = ()
-    # Its first commit, whose random nonce tells this log from any other of the same name. A restore
-    # keeps it. A log of the first four formats gets one with its next commit.
+    # This is the log's first commit, whose random nonce distinguishes the log from any other of the
+    # same name. A restore preserves it. A log in the first four formats gets it at its next commit.
     origin: Attempt | None = None
     unused: tuple[_Unused, ...] = ()  # The fifth format listed its restores here.
-    links: tuple[Link, ...] = ()  # The last few, oldest first. See `protocol/ancestry.py`.
-    set_aside: tuple[Branch, ...] = ()  # until an operator releases them
+    links: tuple[Link, ...] = ()  # the last few links, oldest first: see `ancestry.py`
+    set_aside: tuple[Branch, ...] = ()  # These stay until an operator releases them.
 
     def __post_init__(self) -> None:
         if (self.head or self.compacting) and not self.keyframes:
@@ -165,12 +168,12 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def floor(self) -> int:
-        """The oldest version of the head's chain."""
+        """Returns the oldest version of the head's chain."""
         return self.keyframes[0].version if self.keyframes else 0
 
     @property
     def chains(self) -> tuple[Chain, ...]:
-        """Those of the recent versions, oldest first."""
+        """Returns the chains of the recent versions, oldest first."""
         return (*self.ended, Chain(self.keyframes, self.head)) if self.head else ()
 
     @property
@@ -179,7 +182,7 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def oldest_kept(self) -> int:
-        """Every version from this one on can still be rebuilt. Before it, only `keeps` can."""
+        """Returns the oldest version that can still be rebuilt, apart from those in `keeps`."""
         return self.ended[0].floor if self.ended else self.floor
 
     @property
@@ -188,7 +191,7 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def is_rolling_back(self) -> bool:
-        """A rollback has begun and not committed. It may have died."""
+        """Says whether a rollback has begun and not committed. Its process may have died."""
         return bool(self.hold) and self.pinned is not None
 
     @property
@@ -197,12 +200,12 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def lasting(self) -> tuple[Chain, ...]:
-        """The chains that stay however old they are: the keeps, and a rollback's."""
+        """Returns the chains that stay however old they are: the keeps, and the spared keeps."""
         return (*self.keeps, *self.spared)
 
     @property
     def named(self) -> set[Entry]:
-        """The commits that it names. No other log has any of them."""
+        """Returns the commits that this state mentions. No unrelated log has any of them."""
         chains = (*self.chains, *self.lasting)
         return {it.head for it in chains} | {each.entry for it in chains for each in it.keyframes}
 
@@ -212,7 +215,7 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
         return (*self.earlier_gaps, *last)
 
     def count_between(self, after: int, last: int) -> int:
-        """How many versions follow the one, up to and with the other."""
+        """Counts the versions above `after`, up to and including `last`, without the gaps."""
         overlaps = (min(gap.stop, last + 1) - max(gap.start, after + 1) for gap in self.gaps)
         return last - after - sum(max(overlap, 0) for overlap in overlaps)
 
@@ -226,7 +229,7 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
         return version - 1
 
     def version_after(self, version: int, count: int) -> int:
-        """The one that comes so many versions later."""
+        """Returns the version that comes `count` versions after `version`, skipping the gaps."""
         later = version + count
         for gap in self.gaps:
             if version < gap.stop and gap.start <= later:
@@ -244,11 +247,11 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
         return any(keep.floor <= version <= keep.head.version for keep in self.lasting)
 
     def must_stay(self, version: int, recent: int) -> bool:
-        """Whether so many `recent` versions, a keep or a rollback need this one's files."""
+        """Says whether the last `recent` versions, a keep or a rollback need this version."""
         return version >= self.oldest_needed(recent).version or self.is_in_a_keep(version)
 
     def has_released(self, version: int) -> bool:
-        """Whether this version's files may be deleted. That is never taken back."""
+        """Says whether this version's files may be deleted. Once true, that stays true."""
         return version < self.oldest_kept and not self.is_in_a_keep(version)
 
     def is_set_aside(self, attempt: Attempt) -> bool:
@@ -258,7 +261,7 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
         return tuple(chain for chain in self.chains if chain.head.version < version)
 
     def find(self, version: int) -> tuple[Chain, Keyframe]:
-        """A kept version's chain, and the newest keyframe that it can be built from."""
+        """Returns a retained version's chain, and the newest keyframe that it can be built from."""
         for chain in self.chains:
             for keyframe in reversed(chain.keyframes):
                 if keyframe.version <= version <= chain.head.version:
@@ -271,19 +274,22 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
         raise Missing(f"there is no version {version}: choose one that is kept ({kept})")
 
     def oldest_needed(self, versions: int) -> Keyframe:
-        """The keyframe from which this many of the last versions, and a rollback's, are built."""
+        """Returns the keyframe that the last `versions` versions, and any rollback, start from."""
         oldest, kept = self.oldest_of_last(versions), self.kept_keyframes
-        if self.pinned and self.pinned >= self.oldest_kept:  # An older one is among `lasting`.
+        # An older pinned keyframe is in `lasting`.
+        if self.pinned and self.pinned >= self.oldest_kept:
             oldest = min(oldest, self.pinned)
         return next((it for it in reversed(kept) if it.version <= oldest), kept[0])
 
     def is_after(self, other: "LogState") -> bool:
-        """Two heads share a revision if the log lost another change, and a commit made it up."""
+        """Says whether this state is later than `other`. The version breaks ties, because two heads
+        share a revision if the log lost some other change and then gained a commit."""
         place = self.epoch, self.revision, self.version
         return place > (other.epoch, other.revision, other.version)
 
     def is_another_log(self, other: "LogState") -> bool:
-        """If not, it may still be one, where either state is from before its log had an origin."""
+        """Says whether the origins prove that the two states belong to different logs. False is not
+        proof of the same log, if either state dates from before its log had an origin."""
         if self.origin and other.origin:
             return self.origin != other.origin
         origin, without = (self.origin, other) if self.origin else (other.origin, self)
@@ -307,21 +313,21 @@ def check_cluster(state: LogState, cluster: str) -> None:
 
 
 def check_follows(state: LogState, seen: LogState) -> None:
-    """Refuses a read that can't have come after `seen`, which was known when it was issued.
+    """Raises BadLog if `state` can't have come after `seen`, which was known when the read began.
 
-    It compares only numbers and the origin, which is all that a node without the log's links can
-    do. A store, whose data can't be fetched again, also demands the proof in `ancestry.py`.
+    The check compares only numbers and the origin, which is all that a node without the log's links
+    can do. A store also demands the proof in `ancestry.py`, because its data can't be replaced.
     """
     check_cluster(state, seen.cluster)
     if state.restoring:
         raise BadLog("the log is being restored: wait for `weightrelay restore` to finish")
-    # A restore that finds no mark makes its own commit the origin, above all earlier numbers.
+    # A restore that finds no mark makes its own commit the origin, above all earlier versions.
     older, newer = sorted((state, seen), key=attrgetter("epoch"))
     is_renewed = newer.epoch > older.epoch and newer.origin and newer.origin.version > older.version
     if seen.head and state.is_another_log(seen) and not is_renewed:
         raise another_log()
     forked = state.version == seen.version and state.head != seen.head
-    # A publisher whose fence has come back can commit, and so make up the lost revisions.
+    # If the fence has gone back, a fenced publisher can commit again and hide the lost revisions.
     unfenced = (state.epoch, state.fence) < (seen.epoch, seen.fence)
     if seen.is_after(state) or state.version < seen.version or forked or unfenced:
         raise gone_backwards(state, seen.version)

@@ -1,7 +1,7 @@
-"""A manifest says what a version is and which pieces make it. See docs/format.md.
+"""A manifest describes a version and lists its pieces. docs/format.md specifies the format.
 
-Each manifest names its base's manifest by checksum, so the one that the log names vouches for the
-whole chain behind it.
+Each manifest contains the checksum of its base's manifest, so the manifest that the log names
+authenticates the whole chain behind it.
 """
 
 import contextlib
@@ -36,17 +36,18 @@ MAX_LAYOUT_BYTES = 128 << 20  # for over a million tensors
 MAX_SEAL_BYTES = 4096
 _LONGEST_ATTEMPT_BYTES = 28
 
-# JSON, in which etcd keeps the log, can spell numbers that no message could carry.
+# etcd keeps the log as JSON, which could hold numbers that are too large for a message.
 Natural = Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True):
-    """How the log, and the next manifest, name a version."""
+    """An entry identifies a version, in the log and in the next version's manifest."""
 
     attempt: Attempt
     hash: str
-    checksum: bytes  # of the manifest
-    # The pieces of every version up to this one. Subtract two to price the chain between them.
+    checksum: bytes  # the checksum of the manifest
+    # This is the total size of the pieces of every version up to this one. The difference between
+    # two entries is the size of the chain between them.
     total_bytes: Natural
 
     @property
@@ -56,7 +57,7 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
 
 class PieceInfo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     index: int  # A delta's indexes have gaps.
-    chunk_count: int  # 0 in a slice that continues the piece before it
+    chunk_count: int  # This is 0 in a slice that continues the previous piece.
     size_bytes: int
     checksum: bytes
 
@@ -69,18 +70,18 @@ class _Body(msgspec.Struct, frozen=True, array_like=True):
     attempt: Attempt
     base: Entry | None
     labels: dict[str, str]
-    layout: memoryview  # packed
+    layout: memoryview  # compressed by `packing`
     chunk_hashes: memoryview
     pieces: list[PieceInfo]
-    spans: bytes = b""  # how many chunks each has, packed
+    spans: bytes = b""  # the number of chunks in each span, packed
 
 
 class Seal(msgspec.Struct, frozen=True, array_like=True):
-    """All of a delta's manifest that its pieces and its base's manifest do not tell."""
+    """A seal holds what can't be derived of a delta's manifest from its pieces and its base."""
 
     piece_count: int
     labels: dict[str, str]
-    body_hash: bytes  # A cluster without keys has no signature to show that the result is right.
+    body_hash: bytes  # This verifies the assembled manifest in a cluster that has no signing keys.
     signature: bytes
 
     @classmethod
@@ -92,16 +93,17 @@ class Seal(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Manifest:
-    """Its tables are views of `encoded`, since a node has dozens open, of up to 128 MB each."""
+    """Holds a parsed manifest. Its tables are views of `encoded` and not copies, because a node has
+    dozens of manifests open, of up to 128 MB each."""
 
     def __init__(
         self, encoded: bytes, verify: envelope.Verify | None = None, layout: Layout | None = None
     ) -> None:
-        """Raises Corrupt unless `encoded` is a manifest that agrees with itself. Only its maker may
-        give the layout, to save decoding that."""
+        """Parses `encoded`, and raises Corrupt unless it is a self-consistent manifest. Only the
+        code that made the manifest may pass `layout`, which saves decoding the layout."""
         self.encoded = encoded
         self.sealed = envelope.unseal(encoded, "a manifest")
-        if verify:  # First, since parsing costs many times a manifest's size.
+        if verify:  # Verify before parsing, which takes many times a manifest's size in memory.
             verify(self.sealed.body_hash, self.sealed.signature)
         if self.sealed.body[:4] == _OLDER_MAGIC:
             raise Corrupt("a manifest is in the older format WRM1, which is no longer read")
@@ -119,13 +121,14 @@ class Manifest:
         self.chunk_hashes = body.chunk_hashes
         self._body = body
         indexes, counts, sizes_bytes = _columns(body.pieces)
-        self._edges = np.concatenate(([0], counts[counts > 0].cumsum()))  # of the runs of chunks
+        # These are the boundaries of the pieces' runs of chunks.
+        self._edges = np.concatenate(([0], counts[counts > 0].cumsum()))
         self._firsts, self._slices = _runs_of(indexes, counts)
         self.size_bytes = int(sizes_bytes.sum())
         self._check()
         if bool(body.spans) != (self.sealed.body[:4] == MAGIC):
             raise Corrupt("malformed manifest: its spans do not match its format")
-        # However the trainer cut its own pieces, a compacted one holds one span.
+        # A compacted piece always holds one span, however the trainer cut its own pieces.
         self.spans, self.compacted_chunks = _unpack_spans(self.layout, body.spans)
 
     @classmethod
@@ -145,7 +148,7 @@ class Manifest:
 
     @property
     def seal(self) -> bytes:
-        """Encoded. It is empty if the labels are too long to be sent unasked."""
+        """Returns the encoded `Seal`, or b"" if the labels are too long to push to every node."""
         sealed = self.sealed
         seal = Seal(len(self._body.pieces), self.labels, sealed.body_hash, sealed.signature)
         return encoded if len(encoded := msgspec.msgpack.encode(seal)) <= MAX_SEAL_BYTES else b""
@@ -153,8 +156,8 @@ class Manifest:
     def encode_successor(
         self, attempt: Attempt, chunk_hashes: memoryview, pieces: list[PieceInfo], seal: Seal
     ) -> bytes:
-        """The manifest of a delta on this version, with the same layout. Raises Corrupt unless it
-        is the one that the seal names. The signature is not yet checked."""
+        """Assembles the manifest of a delta on this version, with the same layout. Raises Corrupt
+        unless the result has the hash in `seal`. The signature is not checked here."""
 
         def sign(body_hash: bytes) -> bytes:
             if body_hash != seal.body_hash:
@@ -176,22 +179,22 @@ class Manifest:
 
     @cached_property
     def hashes(self) -> NDArray[np.uint8]:
-        """`chunk_hashes`, with a row for each chunk."""
+        """Returns `chunk_hashes` as an array with a row for each chunk."""
         return np.frombuffer(self.chunk_hashes, np.uint8).reshape(-1, HASH_BYTES)
 
     @cached_property
     def pieces(self) -> dict[int, PieceInfo]:
-        """By index, in the order of the chunks."""
+        """Returns the pieces by index, in the order of their chunks."""
         return {piece.index: piece for piece in self._body.pieces}
 
     @cached_property
     def piece_chunks(self) -> dict[int, range]:
-        """In the same order. The slices of one run have the same chunks."""
+        """Maps each piece's index to its chunks. The slices of one run have the same chunks."""
         starts, stops = (it.repeat(self._slices) for it in (self._edges[:-1], self._edges[1:]))
         return dict(zip(self.pieces, map(range, starts.tolist(), stops.tolist()), strict=True))
 
     def pieces_of(self, chunk_index: int) -> range:
-        """The index of the trainer's piece that holds this chunk, or those of its slices."""
+        """Returns the index of the trainer's piece with this chunk, or those of its slices."""
         run = bisect_right(self._edges.data, chunk_index) - 1
         return range(first := self._firsts.item(run), first + self._slices.item(run))
 
@@ -199,7 +202,7 @@ class Manifest:
         return bytes(self.chunk_hashes[index * HASH_BYTES : (index + 1) * HASH_BYTES])
 
     def hash_at(self, key: ChunkKey) -> bytes | None:
-        """The hash of the chunk with this key, if this version has one."""
+        """Returns the hash of the chunk with this key, or None if this version lacks it."""
         chunk = self.layout.find(key)
         return None if chunk is None else self.chunk_hash(chunk.index)
 
@@ -214,9 +217,9 @@ class Manifest:
 
 
 def attempt_named_by(start: bytes) -> Attempt | None:
-    """What the first bytes of a file say that it is, if it is a manifest."""
+    """Returns the attempt that a file's first bytes name, or None if the file is not a manifest."""
     if start[:4] in (MAGIC, _SPANLESS_MAGIC):
-        # The attempt follows the byte that opens the body. How long it is depends on its numbers.
+        # The attempt follows the body's first byte, and its length depends on its numbers.
         for end in range(6, 6 + _LONGEST_ATTEMPT_BYTES):
             with contextlib.suppress(msgspec.DecodeError):
                 return msgspec.msgpack.decode(start[5:end], type=Attempt)
@@ -224,7 +227,7 @@ def attempt_named_by(start: bytes) -> Attempt | None:
 
 
 def _columns(pieces: list[PieceInfo]) -> tuple[Column, Column, Column]:
-    """The pieces' indexes, chunk counts and sizes."""
+    """Validates and returns the pieces' indexes, chunk counts and sizes."""
 
     def column(field: str, least: int, most: int, complaint: str) -> Column:
         values = list(map(attrgetter(field), pieces))
@@ -245,7 +248,7 @@ def _columns(pieces: list[PieceInfo]) -> tuple[Column, Column, Column]:
 
 
 def _runs_of(indexes: Column, counts: Column) -> tuple[Column, Column]:
-    """For each run of chunks, the index of the first piece that holds it, and how many do."""
+    """Returns, for each run of chunks, the index of its first piece and its number of pieces."""
     starts = np.flatnonzero(counts)
     slices = np.diff(starts, append=len(counts))
     follows = np.diff(indexes, prepend=-2) == 1
@@ -254,12 +257,13 @@ def _runs_of(indexes: Column, counts: Column) -> tuple[Column, Column]:
     return indexes[starts], slices
 
 
-# Versions nearly always share a layout, and a large one is costly to pack and to build.
+# These functions are cached, because versions nearly always share a layout, and a large layout is
+# costly to pack and to build.
 
 
 @lru_cache(maxsize=4)
 def _pack_layout(layout: Layout) -> tuple[memoryview, bytes]:
-    """Also its spans."""
+    """Returns the packed layout and its packed table of spans."""
     spans = packing.pack_numbers(list(map(len, all_spans(layout))))
     return memoryview(packing.pack(layout.encoded)), spans
 
@@ -271,7 +275,7 @@ def _unpack_layout(packed: bytes) -> Layout:
 
 @lru_cache(maxsize=4)
 def _unpack_spans(layout: Layout, packed: bytes) -> tuple[list[range], dict[int, range]]:
-    """In order, and by number."""
+    """Returns the spans twice: as a list, and as a dictionary by number."""
     if packed:
         counts = packing.unpack_numbers(packed, layout.chunk_count, "a manifest's table of spans")
         spans = spans_of_counts(layout, counts)

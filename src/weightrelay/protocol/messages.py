@@ -1,4 +1,4 @@
-"""The bodies of requests and replies between nodes, and the records they keep, in MessagePack."""
+"""This module defines requests, replies and saved records, and encodes them as MessagePack."""
 
 from functools import cache
 from typing import Any, TypeVar
@@ -13,58 +13,64 @@ from weightrelay.protocol.manifest import Natural
 
 T = TypeVar("T")
 
-_decoder_of: Any = cache(msgspec.msgpack.Decoder)  # Making one takes far longer than using it.
+_decoder_of: Any = cache(msgspec.msgpack.Decoder)  # Making a decoder is far slower than using it.
 
 
 class Replicate(msgspec.Struct, frozen=True, array_like=True):
     """Asks a store to hold a version and its chain, fsynced, fetching what it lacks."""
 
     attempt: Attempt
-    keyframe: Keyframe | None = None  # where the chain begins: by default, the log's newest
-    frees_others: bool = False  # Other copies will be deleted on the strength of the answer.
-    epoch: Natural = 0  # a restore's, of which any bucket must know before that commits
-    origin: Attempt | None = None  # that the log will have after that restore
-    capacity_bytes: Natural = 0  # A disk that holds less in all is to fetch nothing for it.
-    # The asker will ask again before it relies on the answer. So for the versions before this one,
-    # the bucket's last listing will do.
+    # This is where the chain begins. The default is the log's newest keyframe.
+    keyframe: Keyframe | None = None
+    frees_others: bool = False  # Other copies will be deleted because of the answer.
+    # A restore sends its epoch, which any bucket must record before the restore commits.
+    epoch: Natural = 0
+    origin: Attempt | None = None  # the origin that the log will have after that restore
+    capacity_bytes: Natural = 0  # A store whose whole disk is smaller than this must fetch nothing.
+    # The caller will ask again before it relies on the answer. So for the earlier versions of the
+    # chain, the store may trust its last listing of the bucket.
     is_provisional: bool = False
 
 
 class Progress(msgspec.Struct, frozen=True, array_like=True):
-    """The answer to Replicate."""
+    """A store answers `Replicate` with the number of pieces that it still lacks."""
 
     missing_pieces: int
-    store: str = ""  # the name of the one that answers
+    store: str = ""  # the name of the store that answers
     has_bucket: bool = False
     boot_id: str = ""  # See `Answerer` in `storage/stores.py`.
 
 
 class Inventory(msgspec.Struct, frozen=True, array_like=True):
-    """What a store knows without the log, from which a lost log is restored."""
+    """An inventory is what a store knows without the log. A restore rebuilds the log from these."""
 
     seen: LogState
     attempts: list[Attempt]
-    whole: list[Attempt]  # those of which it holds the manifest and all the trainer's pieces
+    whole: list[Attempt]  # the attempts whose manifest and trainer's pieces are all on the store
     keyframes: list[Keyframe]
     store: str = ""
-    # The highest in the names of the bucket's marks, damaged ones too.
+    # These are the highest numbers in the names of the bucket's marks, including corrupt marks.
     marked_version: int = 0
     marked_epoch: int = 0
-    caught_up: bool = False  # If not, `seen` may be short of what it saw before it lost its disk.
-    signed_mark: LogState | None = None  # the bucket's newest that a store is known to have made
-    marked_origin: Attempt | None = None  # by the bucket's marks, signed or not
-    untrusted: list[Attempt] = []  # whose manifests are intact, but lack a trusted signature
+    # If False, `seen` may be older than what the store saw before it lost its disk.
+    caught_up: bool = False
+    # This is the newest mark in the bucket that a store is known to have made.
+    signed_mark: LogState | None = None
+    marked_origin: Attempt | None = None  # the origin in the bucket's marks, signed or not
+    # These attempts' manifests are intact, but lack a trusted signature.
+    untrusted: list[Attempt] = []
 
 
 class Mark(msgspec.Struct, frozen=True, array_like=True):
-    """How far a store has seen the log go."""
+    """A store reports its high-water mark: the latest state of the log that it has seen."""
 
     store: str
     seen: LogState
     caught_up: bool
-    is_confirmed: bool = False  # It knows that two stores have saved the head of `seen`.
+    is_confirmed: bool = False  # The store knows that two stores have saved the head of `seen`.
     boot_id: str = ""
-    set_aside: list[Branch] = []  # the log's, and its own branch while it refuses the log
+    # This lists the log's branches, and the store's own branch while the store refuses the log.
+    set_aside: list[Branch] = []
 
 
 def encode(message: object) -> bytes:
@@ -80,7 +86,7 @@ def decode(data: bytes | bytearray, kind: type[T]) -> T:
 
 
 def seal(record: object) -> bytes:
-    """With a checksum, for a disk or a bucket."""
+    """Encodes a record with a checksum, for a disk or a bucket."""
     return envelope.seal([encode(record)])
 
 

@@ -16,13 +16,14 @@ _MAGIC = b"WRL1"
 
 
 def make_outline(attempt: Attempt, layout: Layout, sign: envelope.Sign) -> bytes:
-    """Empty if it would be too large for a message. Workers then wait for the manifest."""
+    """Returns the signed outline, or b"" if it is too large for a message. Without an outline,
+    workers wait for the manifest."""
     outline = envelope.seal([_heading(attempt), packing.pack(layout.encoded)], sign)
     return outline if len(outline) <= MAX_OUTLINE_BYTES else b""
 
 
 def open_outline(attempt: Attempt, outline: bytes, verify: envelope.Verify) -> Layout:
-    """Raises Corrupt unless the trainer made it, for this attempt."""
+    """Returns an outline's layout. Raises Corrupt unless the trainer made it for this attempt."""
     sealed, heading = envelope.unseal(outline, "an outline"), _heading(attempt)
     verify(sealed.body_hash, sealed.signature)
     if sealed.body[: len(heading)] != heading:

@@ -1,20 +1,21 @@
-"""How fast the stores may send to a relay. It does no I/O and reads no clock.
+"""This module sets the rate limit on the stores' connections to a relay. It does no I/O.
 
-After a rest each BBR connection starts at the best rate that it has had. Together those are far
-more than the link carries, so a router with a short queue drops up to a third, and the last pieces
-wait for their resends. Caps on the connections prevent that, if they add up to the link's rate.
+After an idle period, each BBR connection starts at the best rate that it has had. Together those
+rates are far more than the link carries, so a router with a short queue drops up to a third of the
+packets, and the last pieces wait for retransmissions. Rate limits (*caps*) on the connections
+prevent that, if they add up to the link's rate.
 
-Nobody has to set that rate. Relays tell each other what arrives, and the most that has steadily
-arrived in all is the link's *capacity*. It may only show how fast the trainer was, so:
+That rate needs no setting. Relays tell each other what they receive, and the highest steady total
+is the link's measured *capacity*. The measurement may only show how fast the trainer was, so:
 
-1. There is no cap until a store reports *congestion*, which shows that the link was full.
-2. The cap is then just under the capacity. It never goes lower: BBR finds a slower link itself.
-3. While the cap is reached without congestion it rises, by twice as much each time.
-4. Random loss, a bad hour or another relay's word may leave the cap far too low. So one that has
-   kept pieces waiting for 5 s on end is put on *trial*: it is lifted, to measure afresh.
-   Pieces that arrive well under the cap are waiting for something else, such as slow stores.
-5. The first cap is the least sure, since even a slow sender's bursts can overflow a queue. So until
-   a trial has found little more, the wait is only 2 s.
+1. There is no cap until a store reports congestion, which shows that the link was full.
+2. The cap is then just under the capacity. It never goes lower, as BBR detects a slower link.
+3. While traffic reaches the cap without congestion, the cap rises, and each rise is twice the last.
+4. Random loss, a bad hour or another relay's report may leave the cap far too low. So a cap that
+   has kept pieces waiting for 5 s is put on *trial*: it is lifted, to probe the link again. Time in
+   which pieces arrive well under the cap doesn't count, since the bottleneck is then elsewhere.
+5. The first cap is the least certain, since even a slow sender's bursts can overflow a queue. So
+   trials begin after only 2 s, until a trial has found little more capacity.
 
 journal/pacing.md has the measurements.
 """
@@ -25,30 +26,31 @@ from collections import deque
 from weightrelay.protocol.announcements import MAX_BYTES_PER_S
 from weightrelay.protocol.timing import TIMING
 
-# A slower link has too few packets in a tick to be timed, and its queue is long beside them.
+# A slower link is not paced. It has too few packets in a tick to be timed, and its router's queue
+# is long by comparison.
 _LEAST_BYTES_PER_S = 5e6
 _STEADY_TICKS, _STEADY_SHARE = 3, 0.85
-# While a queue overflows, rates are seldom that steady. Their mean over longer is the next best.
+# While a queue overflows, rates are seldom that steady. The fallback is a mean over more ticks.
 _ROUGH_TICKS, _ROUGH_SHARE = 4, 0.5
 _MARGIN, _FIRST_RISE, _RISE_GAP_S = 0.99, 0.002, 5.0
 _SETTLING_S = _ROUGH_TICKS * TIMING.tick_s
-_TOGETHER_S = 2.0  # Congestion and a steady rate this close together are of one transfer.
-# A trial lasts until BBR has found any rate. It overflows a router's queue, so it is rare.
+_TOGETHER_S = 2.0  # Congestion and a steady rate this close together belong to the same transfer.
+# A trial is long enough for BBR to find any rate. It overflows a router's queue, so it is rare.
 _TICKS_BEFORE_TRIAL, _TRIAL_TICKS = round(5 / TIMING.tick_s), round(4 / TIMING.tick_s)
 _TICKS_BEFORE_EARLY_TRIAL, _TELLING_GAIN = round(2 / TIMING.tick_s), 1.25
-_TRIAL_EVERY_TICKS = round(60 / TIMING.tick_s)  # of one long wait
-_REACHED_SHARE = 0.6  # of a cap. Below this it is not the cap that holds the stores back.
+_TRIAL_EVERY_TICKS = round(60 / TIMING.tick_s)  # Trials repeat this often in one long wait.
+_REACHED_SHARE = 0.6  # Below this share of the cap, the cap is not what limits the stores.
 
 
 class Pacing:
     def __init__(self) -> None:
-        self.bytes_per_s = math.inf  # for the whole region
+        self.bytes_per_s = math.inf  # the cap for the whole region
         self.capacity_bytes_per_s = 0.0
         self._rates = deque([0.0], maxlen=_STEADY_TICKS)
         self._rough_rates = deque([0.0], maxlen=_ROUGH_TICKS)
         self._rise = _FIRST_RISE
         self._steady_at_s = self._congested_at_s = self._changed_at_s = -math.inf
-        self._first_congested_at_s = -math.inf  # the report that brought the first cap
+        self._first_congested_at_s = -math.inf  # when the report came that caused the first cap
         self._own_rates = deque([0.0], maxlen=_STEADY_TICKS)
         self._waiting_ticks = 0
         self._ticks_before_trial = _TICKS_BEFORE_EARLY_TRIAL
@@ -61,17 +63,21 @@ class Pacing:
         )
 
     def is_settled(self, now_s: float) -> bool:
-        """Returns whether the cap may be imposed. The first is often from rates that were still
-        rising, and under it no higher one could be measured."""
+        """Says whether the cap may be applied yet. The first cap often comes from rates that were
+        still rising, and once it was applied no higher rate could be measured."""
         return now_s - self._first_congested_at_s >= _SETTLING_S and self.bytes_per_s < math.inf
 
     def tick_own(
         self, bytes_per_s: float, now_s: float, *, is_waiting: bool, share: float = 0.5
     ) -> None:
-        """With what this relay has received since the last, whether stores owe it pieces, and what
-        `share` of the cap those have."""
+        """Records this relay's own rate since the last tick, and counts towards a trial.
+
+        `is_waiting` says whether stores owe this relay pieces, and `share` is the fraction of the
+        cap that those stores have.
+        """
         self._own_rates.append(bytes_per_s)
-        if self.is_on_trial:  # With no cap, rates are seldom steady.
+        # Without a cap, rates are seldom steady, so take the lowest recent rate.
+        if self.is_on_trial:
             least = max(min(self._own_rates), min(self._rates))
             self.capacity_bytes_per_s = max(self.capacity_bytes_per_s, least)
         if self.is_on_trial and self.bytes_per_s < _MARGIN * self.capacity_bytes_per_s:
@@ -88,7 +94,7 @@ class Pacing:
             self._waiting_ticks += 1
 
     def tick(self, bytes_per_s: float, now_s: float) -> None:
-        """With what the whole region has received since the last, or 0 if that isn't known."""
+        """Records the whole region's rate since the last tick, which is 0 if it is unknown."""
         self._rates.append(min(bytes_per_s, MAX_BYTES_PER_S))
         self._rough_rates.append(self._rates[-1])
         steady, rough = min(self._rates), self._rough_rates
@@ -98,7 +104,7 @@ class Pacing:
             self._saw_steady(sum(rough) / len(rough), now_s)
 
     def adopt(self, capacity_bytes_per_s: float, now_s: float) -> None:
-        """Another relay's measurement, so that all keep the same pace."""
+        """Adopts another relay's higher measurement, so that all the relays use the same cap."""
         if capacity_bytes_per_s > max(_LEAST_BYTES_PER_S, self.capacity_bytes_per_s):
             self._saw_steady(capacity_bytes_per_s, now_s)
 

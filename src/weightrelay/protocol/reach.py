@@ -1,14 +1,16 @@
-"""Decides how a worker is fed if it accepts no inbound connection, as in many GPU clouds.
+"""This module decides who supplies a worker that accepts no inbound connection, as behind a NAT.
 
-A worker learns this by itself, since every peer that it picks subscribes back. If none has done so
-for a while, it is *unreachable*, and tells its relays. They then neither seed pieces at it nor list
-it first. It becomes the *guest* of a reachable worker, which feeds it and takes nothing back.
-While it has no peer at all it is *alone*, and its relays feed it without waiting for a stall.
+Such workers are common in GPU clouds. A worker detects the condition itself, because every peer
+that it picks should subscribe back. If no peer has done so for a while, the worker is
+*unreachable*, and tells its relays. The relays then seed no pieces to it, and put it last in lists
+of peers. It becomes the *guest* of a reachable worker, which uploads to it and downloads nothing
+from it. While it has no peer at all it is *alone*, and its relays supply it without waiting for a
+stall.
 
-The senders are the relays and the reachable workers, and a version is quickest if all of them send
-equally much. So a reachable worker takes only its share of the guests, and the rest stay alone.
-A relay feeds those a few at a time, through its `UploadSlots`, and then helps with the guests.
-See journal/unreachable-workers.md.
+The senders are the relays and the reachable workers, and a version spreads fastest if all of them
+send equal amounts. So a reachable worker takes only its share of the guests, and the rest stay
+alone. A relay supplies the lone workers a few at a time, through its `UploadSlots`, and then helps
+with the guests. See journal/unreachable-workers.md.
 """
 
 import math
@@ -19,10 +21,10 @@ from weightrelay.protocol.announcements import Hello, PeerList
 from weightrelay.protocol.timing import TIMING
 from weightrelay.protocol.tracker import PICKED_PEERS
 
-MOST_GUESTS = 24  # of one worker, whatever they say
+MOST_GUESTS = 24  # One worker never takes more guests, whatever limit the guests ask for.
 _SLOTS = 3
-_IDLE_SHARE = 0.1  # of the waiting workers, that are admitted together while none is busy
-# A NIC has room to spare if it has sent less than this share of its best average in such a window.
+_IDLE_SHARE = 0.1  # While no worker is busy, this share of the waiting workers is admitted at once.
+# A NIC has spare capacity if its rate over such a window is below this share of its best average.
 _FULL_SHARE, _WINDOW_S = 0.7, 0.5
 
 
@@ -31,7 +33,7 @@ class Reach:
         self.is_unreachable = False
         self._has_listed: dict[str, bool] = {}  # whether each relay's last list named any peer
         self._unreached_since_s = math.inf
-        self._share = 1  # the workers that each sender is to feed
+        self._share = 1  # how many workers each sender should supply
 
     def listed(self, relay: str, peers: PeerList, relay_count: int) -> None:
         self._has_listed[relay] = bool(peers.addresses)
@@ -39,7 +41,8 @@ class Reach:
         self._share = max(1, math.ceil((peers.unreachable + peers.reachable) / senders))
 
     def review(self, now_s: float, *, has_subscriber: bool) -> None:
-        """A worker that is told of no other has no evidence, and is not taken to be unreachable."""
+        """Updates `is_unreachable`. A worker whose relays list no peers has no evidence, and counts
+        as reachable."""
         if has_subscriber or not any(self._has_listed.values()):
             self._unreached_since_s = math.inf
         else:
@@ -48,7 +51,7 @@ class Reach:
 
     @property
     def picks(self) -> int:
-        """Returns how many peers to pick. A guest has a spare one only where there are plenty."""
+        """Returns how many peers to pick. A guest picks a spare only if senders are plentiful."""
         if not self.is_unreachable:
             return PICKED_PEERS
         return 1 if self._share > 2 else 2
@@ -62,11 +65,12 @@ class Reach:
 
 
 class UploadSlots:
-    """Decides how many more unreachable workers a relay shows a new version to.
+    """Limits how many unreachable workers a relay uploads a new version to at once.
 
     With dozens of connections in use, the other relay would get too little of this relay's NIC, and
-    would bring its share over the link again. Replies would also miss their deadlines, and be sent
-    by both relays. A few connections fill the NIC just as well, and most workers finish sooner.
+    would download this relay's share over the link again. Replies would also miss their deadlines,
+    and be sent by both relays. A few connections fill the NIC just as well, and most workers finish
+    sooner.
     """
 
     def __init__(self, sent_bytes: int, now_s: float) -> None:
@@ -75,13 +79,14 @@ class UploadSlots:
         self._slots = _SLOTS
 
     def free(self, waiting: int, busy: int, sent_bytes: int, now_s: float) -> int:
-        """A worker is `busy` while replies are on their way to it. `sent_bytes` is a running total.
+        """Returns how many of the `waiting` workers may be admitted now.
 
-        Slow or frozen workers leave the NIC partly idle, and there is then a slot more.
+        `busy` counts the workers to which replies are in flight, and `sent_bytes` is a running
+        total. If slow or frozen workers leave the NIC partly idle, one more slot opens.
         """
         if (elapsed_s := now_s - self._counted[1]) >= _WINDOW_S:
             bytes_per_s = (sent_bytes - self._counted[0]) / elapsed_s
-            # After a loss, TCP acknowledges much at once. So no single window counts as the best.
+            # After a loss TCP acknowledges many bytes at once, so the best rate is a long average.
             average = (sent_bytes - self._first[0]) / (now_s - self._first[1])
             self._best_bytes_per_s = max(self._best_bytes_per_s, average)
             has_room = bytes_per_s <= _FULL_SHARE * self._best_bytes_per_s

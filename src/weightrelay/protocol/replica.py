@@ -1,14 +1,15 @@
-"""How the hosts of a replica agree on the version that they serve.
+"""This module makes the hosts of a replica agree on the version that they serve.
 
-A rollout reads every host, so all must hold its version for as long as it runs. Each has room for
-only two versions, and hosts that swapped by themselves would seldom hold the same. So the first
-host names the version to build, the others *stage* it, which is to hold it verified in the standby
-buffer, and the first host swaps once they all have. The others swap when it says that it has.
+A rollout reads every host, so all hosts must hold its version for as long as it runs. Each host has
+room for only two versions, and hosts that swapped independently would seldom hold the same version.
+So the leader, called the *first host*, names the version to build. The other hosts *stage* that
+version, which means that they hold it verified in the standby buffer. The first host swaps once
+they all have staged it, and the others swap when it says that it has swapped.
 
-Each end of a connection sends its whole state whenever that changes, so there is no history that a
-restart could lose. The state may be out of date, and safety doesn't rest on it: a rollout pins its
-version by hash on each host, and a host that lacks it refuses. A worker that holds the whole model
-is a first host with no others.
+Each end of a connection sends its whole state whenever that state changes, so a restart loses no
+history. Safety doesn't depend on that state being current: a rollout pins its version by hash on
+each host, and a host that lacks the version refuses. A worker that holds the whole model is a first
+host with no other hosts.
 """
 
 import contextlib
@@ -37,12 +38,12 @@ class _Record(msgspec.Struct, frozen=True, array_like=True):
 class Host(_Record, frozen=True):
     name: Word
     address: Address
-    part: PartName  # as `str` gives it
+    part: PartName  # This is `str` of a `Part`.
 
     def __post_init__(self) -> None:
         try:
             Part.parse(self.part)
-        except BadConfig as error:  # It has come from another node, and must not end this one.
+        except BadConfig as error:  # Bad input from another node must not stop this node.
             raise Corrupt(str(error)) from None
 
     def goes_with(self, other: "Host") -> bool:
@@ -50,7 +51,7 @@ class Host(_Record, frozen=True):
 
 
 class Wait(_Record, frozen=True):
-    """What a replica waits for."""
+    """A wait names the hosts that a replica is waiting for, and says why."""
 
     hosts: HostNames
     reason: Text
@@ -62,23 +63,28 @@ class Wait(_Record, frozen=True):
 
 
 class Holding(_Record, frozen=True):
-    """What another host tells the first."""
+    """Each other host reports its state to the first host in this message."""
 
     replica: Word
     host: Host
-    holds: Annotated[tuple[Entry, ...], msgspec.Meta(max_length=2)]  # active or staged, and sound
-    declined: Natural  # a target that it will never build, so that a later one must be named
-    refusal: Text | None  # why it would refuse a rollout, whatever the other hosts hold
-    rot_count: Natural = 0  # how often it has found damage in a buffer that had been served
-    bitmaps: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=2)] = ()  # packed, as `holds`
+    holds: Annotated[tuple[Entry, ...], msgspec.Meta(max_length=2)]  # active or staged, and intact
+    # The host will never build this target, so the first host must name a later one.
+    declined: Natural
+    refusal: Text | None  # why the host would refuse a rollout, whatever the other hosts hold
+    # how often the host has found corruption in a buffer that had been served
+    rot_count: Natural = 0
+    # This has one packed bitmap of tensors for each entry of `holds`.
+    bitmaps: Annotated[tuple[bytes, ...], msgspec.Meta(max_length=2)] = ()
     is_draining: bool = False
-    is_cut_off: bool = False  # from the head. As the first host, it would hold all the others back.
+    # The host can't read the head. As the first host, it would hold all the others back.
+    is_cut_off: bool = False
     is_stuck: bool = False  # A build has failed, and none has succeeded since.
-    engine_failures: Natural = 0  # in a row, of its own engine
-    only_copy: Entry | None = None  # in its single buffer, until it is ready to overwrite that
+    engine_failures: Natural = 0  # consecutive failures of the host's own engine
+    # A host with a single buffer names the version in it, until it is ready to overwrite it.
+    only_copy: Entry | None = None
 
     def bitmap(self, entry: Entry, layout: Layout) -> bytes | None:
-        """The tensors that it has of that version, as in `Selection.bitmap`."""
+        """Returns the bitmap of the host's tensors in that version, as in `Selection.bitmap`."""
         packed = dict(zip(self.holds, self.bitmaps, strict=False)).get(entry, b"")
         with contextlib.suppress(Corrupt):
             if packed:
@@ -87,17 +93,19 @@ class Holding(_Record, frozen=True):
 
 
 class Order(_Record, frozen=True):
-    """What the first host tells the others."""
+    """The first host sends its state to each other host in this message."""
 
-    serving: Entry | None  # its active version
+    serving: Entry | None  # the first host's active version
     target: Entry | None  # the version to stage
     kept: Entry | None  # the replaced version, while the first host has pins on it
-    lack: Wait | None  # why the replica refuses
-    delay: Wait | None  # why it has not swapped to the target
+    lack: Wait | None  # why the replica refuses rollouts
+    delay: Wait | None  # why the replica has not swapped to the target
     first_host: Host | None = None
-    is_link_outdated: bool = False  # It has new keys, and will soon end this connection.
+    # The first host has new keys, and will soon end this connection.
+    is_link_outdated: bool = False
     engine_trouble: Text | None = None  # why its engine takes no request, though pins are granted
-    only_copy: Entry | None = None  # in its single buffer, until it begins to overwrite that
+    # A first host with a single buffer names the version in it, until it begins to overwrite it.
+    only_copy: Entry | None = None
 
 
 class PinQuestion(_Record, frozen=True):
@@ -110,15 +118,15 @@ class PinQuestion(_Record, frozen=True):
 class PinAnswer(_Record, frozen=True):
     version: Natural
     hash: Word
-    is_new: bool  # If not, it is a later stage of a rollout that is running.
+    is_new: bool  # If False, the pin is for a later stage of a rollout that is already running.
 
 
 class Held(NamedTuple):
-    """What this host's buffers hold."""
+    """This tuple names the versions in this host's buffers."""
 
     active: Entry | None
     staged: Entry | None = None
-    is_damaged: bool = False  # the active buffer
+    is_damaged: bool = False  # The active buffer is corrupt.
 
     @property
     def sound(self) -> tuple[Entry, ...]:
@@ -131,19 +139,21 @@ class Held(NamedTuple):
 
 
 class Agreement:
-    """One host's decisions. `others` is used while it is the first host, and `order` otherwise."""
+    """Makes one host's decisions. The first host uses `others`, and any other host uses `order`."""
 
     def __init__(self, *, is_first: bool) -> None:
         self.is_first = is_first
-        self.others: dict[Host, Holding] = {}  # those that are connected
-        self.order: Order | None = None  # while it is connected to the first host
-        self._target: Entry | None = None  # the last that it has named
+        self.others: dict[Host, Holding] = {}  # the other hosts that are connected
+        # This is set while this host is connected to the first host.
+        self.order: Order | None = None
+        self._target: Entry | None = None  # the last target that this host named as the first host
         self._state: LogState | None = None
-        # Another host's word doesn't show that a version was committed, nor that it is new enough
-        # for a host that has just started. So only heads that this host has read are built.
+        # A message from another host doesn't prove that a version was committed, nor that it is new
+        # enough for a host that has just started. So a host builds only heads that it has read
+        # itself.
         self._heads: list[Entry] = []
         self._declined = 0  # the latest version that another host has declined
-        self._failed: Entry | None = None  # the last target that it could not build
+        self._failed: Entry | None = None  # the last target that this host could not build
 
     def note_log(self, state: LogState | None) -> None:
         if state is None or state is self._state:
@@ -156,22 +166,27 @@ class Agreement:
         self._state = state
 
     def note_bootstrap(self) -> None:
-        """A bootstrap follows the head, and no delta leads back from there to an older target."""
+        """Forgets all heads but the latest. A bootstrap follows the head, and no delta leads back
+        from the head to an older target."""
         self._heads = self._heads[-1:]
 
     def note_failure(self) -> None:
-        """The cause may be that version's alone, so it is declined once there is a later one."""
+        """Records that the target's build failed. The cause may be specific to that version, so the
+        host declines the target once there is a later head."""
         self._failed = self.order.target if self.order else None
 
     def to_build(self, held: Held) -> Entry | None:
-        """The first host keeps to a staged version until a host declines it. Otherwise hosts that
-        are slower than the trainer would never hold the same one."""
+        """Returns the version that this host should build next, if any.
+
+        The first host keeps to a staged version until some host declines it. Otherwise hosts that
+        are slower than the trainer would never hold the same version.
+        """
         head = self._state.head if self._state else None
         if not self.is_first:
             target = self.order.target if self.order else None
             if self._can_build(target, held):
                 return None if target in held.sound else target
-            # An empty host has nothing to overwrite, and its bootstrap may be long.
+            # An empty host starts on the head: it overwrites nothing, and its bootstrap is long.
             return None if held.newest else head
         if head is None or head.version <= held.newest:
             return head if not held.sound else None
@@ -179,25 +194,27 @@ class Agreement:
         return head if held.staged is None or is_declined else None
 
     def choose(self, held: Held, preferred: Entry) -> Entry | None:
-        """The version to build now. The first host takes the one that it prefers, and names it."""
+        """Returns the version to build now. The first host makes `preferred` the target."""
         if not self.is_first:
-            # The replica refuses until it has this one, and the target may still be crossing.
+            # The replica refuses rollouts until this host has the served version, so that comes
+            # before the target, which may still be crossing the link.
             is_awaited = self.is_served(preferred) and preferred.version > held.newest
             return preferred if is_awaited else self.to_build(held)
         state, named = self._state, self._target.version if self._target else 0
         is_declined = any(it.declined == preferred.version for it in self.others.values())
-        # The head of a chain that has ended never moves on, so it must not be named again.
+        # The last version of an ended chain never advances, so it must not be named again.
         if state and state.head and preferred.version < state.floor:
             preferred = state.head if is_declined or named > preferred.version else preferred
         self._target = preferred
         return preferred
 
     def is_served(self, entry: Entry | None) -> bool:
-        """By the first host that this one follows."""
+        """Says whether the first host that this host follows is serving `entry`."""
         return entry is not None and self.order is not None and self.order.serving == entry
 
     def was_declined(self, version: int) -> bool:
-        """Then the first host must not go back to it from the head."""
+        """Says whether any host has declined this version or a later version. If so, the first host
+        must not go back to this version from the head."""
         self._declined = max([self._declined, *(it.declined for it in self.others.values())])
         return version <= self._declined
 
@@ -210,18 +227,19 @@ class Agreement:
         return serving is not None and held.staged.version <= serving.version
 
     def may_overwrite(self, held: Held) -> bool:
-        """Returns whether a host with a single buffer, which is ready, may give its version up.
+        """Says whether a host with a single buffer, which is ready, may overwrite its version.
 
-        The first host begins once all the others are ready, and they begin once it has. So while
-        one host can't get the next version, all keep this one for an engine that restarts. A host
-        that has declined the target will never be ready for it, and is not waited for.
+        The first host begins once all the others are ready, and the others begin once it has begun.
+        So while one host can't get the next version, all hosts keep the current version, in case an
+        engine restarts. The first host doesn't wait for a host that has declined the target, which
+        will never be ready.
         """
         if not self.is_first:
             return self.order is not None and self.order.only_copy != held.active
         return not self._unready(held)
 
     def has_given_up(self, entry: Entry, held: Held) -> bool:
-        """Returns whether a later version than this target is to be built in its place."""
+        """Says whether the target `entry` has been abandoned for a later version."""
         if self.is_first:
             is_overtaken = self._state is not None and self._state.version > entry.version
             return is_overtaken and self.was_declined(entry.version)
@@ -236,7 +254,7 @@ class Agreement:
 
     def make_order(self, held: Held, kept: Entry | None, lack: Wait | None) -> Order:
         target = self._target
-        if not target or target.version < held.newest:  # It has only just become the first host.
+        if not target or target.version < held.newest:  # This host has only just become the first.
             target = held.staged or held.active
         return Order(held.active, target, kept, lack, self.delay(held))
 
@@ -247,7 +265,7 @@ class Agreement:
         return 0 if target in held.sound or self._can_build(target, held) else target.version
 
     def delay(self, held: Held) -> Wait | None:
-        """What keeps a staged version from being served."""
+        """Returns what keeps the replica from serving the next version, if anything does."""
         if not self.is_first:
             return self.order.delay if self.order and held.staged else None
         if held.staged and (behind := self._behind(held)):
@@ -258,7 +276,7 @@ class Agreement:
         return None
 
     def lack(self, held: Held) -> Wait | None:
-        """Why the hosts that are connected can't serve a rollout."""
+        """Returns why the connected hosts can't serve a rollout, or None if they can."""
         if not self.is_first:
             return self.order.lack if self.order else None
         for holding in self.others.values():
@@ -272,17 +290,21 @@ class Agreement:
     def _can_build(self, target: Entry | None, held: Held) -> bool:
         if target == self._failed and target not in self._heads[-1:]:
             return False
-        oldest = held.active.version if held.active else held.newest  # that deltas can start from
+        # Deltas can lead only forwards from this version.
+        oldest = held.active.version if held.active else held.newest
         return target is not None and target in self._heads and target.version >= oldest
 
     def _behind(self, held: Held) -> list[Holding]:
-        """A host that is absent or empty is not waited for. The replica refuses anyway, and by
-        following the head the others are ready when it returns."""
+        """Returns the hosts that have not yet staged the first host's staged version.
+
+        An absent or empty host is not waited for. The replica refuses rollouts anyway, and if the
+        other hosts keep following the head, they are ready when that host returns.
+        """
         return [it for it in self.others.values() if it.holds and held.staged not in it.holds]
 
 
 def objection(host: Host, present: Sequence[Host]) -> str | None:
-    """Why a host is not even a spare for those that are present. The first host comes first."""
+    """Returns why `host` can't join the replica even as a spare. `present[0]` is the first host."""
     first = present[0]
     if host.name == first.name:
         return f"the first host is also called {host.name}: rename one"
@@ -299,9 +321,12 @@ def absent(
     former: Sequence[Host],
     layout: Layout,
 ) -> Wait | None:
-    """What the connected hosts lack of a whole replica. The first host comes first in `present`,
-    which has the bitmap of each that holds the version. `former` are hosts that have been
-    connected, and they only lend their names."""
+    """Returns what the connected hosts lack to form a whole replica, or None if nothing.
+
+    `present` begins with the first host, and maps each host to its bitmap of tensors, or to None if
+    it lacks the version. `former` lists hosts that were once connected, and supplies only names for
+    the message.
+    """
     parts = {host.part for host in present}
     gone = {it.part: it.name for it in former if it.part not in parts}
     stages = map(str, Part.parse(next(iter(present)).part).pipeline)
@@ -311,7 +336,8 @@ def absent(
         or [gone.get(stage, f"part {stage}") for stage in stages if stage not in parts]
         or list(gone.values() if hole else ())
     )
-    if None in present.values():  # That host may be about to fill it: see `Agreement.lack`.
+    # A host that lacks the version may soon fill the hole: see `Agreement.lack`.
+    if None in present.values():
         hole = None
     if missing:
         return Wait.on(missing, f"not connected, so {hole}" if hole else "not connected")
@@ -319,5 +345,5 @@ def absent(
 
 
 def _is_among(listed: Host, present: dict[Host, bytes | None]) -> bool:
-    """Its flags may give it another part than the file does."""
+    """Matches a listed host by name, since its flags may override its configured part."""
     return any(host.name == listed.name for host in present)

@@ -1,7 +1,8 @@
-"""The order in which a region's engines restart, when a version needs new servers.
+"""This module orders the restarts of a region's engines, when a version needs new servers.
 
-A worker may serve until it is three versions behind, which is about as long as one start on GPUs.
-So there are only two waves. They follow from the workers' names, so no relay keeps any state.
+A worker may serve until it is three versions behind, which takes about as long as one start of an
+engine on GPUs. So the rolling restart has only two waves. The waves follow from the workers' names,
+so no relay keeps any state.
 """
 
 from collections.abc import Iterable
@@ -12,15 +13,16 @@ from weightrelay.protocol.reports import Condition, Word
 
 
 class Restart(msgspec.Struct, frozen=True, array_like=True):
-    """A worker's question to a relay. The answer is `may_restart`."""
+    """A worker asks a relay whether it may restart its engine. `may_restart` gives the answer."""
 
     name: Word
-    version: int  # the first that needs the new server
+    version: int  # the first version that needs the new server
 
 
 def may_restart(asked: Restart, present: Iterable[Condition]) -> bool:
-    """The first half goes at once, and the rest when half of those have their new servers."""
-    # A replica's first host restarts all its stages.
+    """Says whether a worker may restart now. The first half of the workers by name restart at once,
+    and the rest restart when half of that first wave have their new servers."""
+    # Only first hosts count, because a replica's first host restarts all of its stages.
     versions = {it.name: it.version for it in present if it.version and it.is_first}
     names = sorted({*versions, asked.name})
     first = names[: max(1, len(names) // 2)]

@@ -1,7 +1,8 @@
-"""The two changes of the log that make up a restore, and the state from which a restore goes on.
+"""This module has the two changes of the log that make up a restore, and picks what to restore.
 
-The first change fences off every publisher and stops all reads. The second commits the restored
-version, with what the stores last saw the log keep. `operations/restore.py` makes both.
+The first change fences off every publisher, and makes every node refuse reads of the log. The
+second commits the restored version, together with the retained versions that the stores last saw in
+the log. `operations/restore.py` makes both changes.
 """
 
 from collections.abc import Iterable, Sequence
@@ -19,7 +20,8 @@ from weightrelay.protocol.manifest import Entry
 def begin_restore(
     state: LogState, token: int, seen_epoch: int, seen_fence: int, lease_s: float
 ) -> LogState:
-    """The epoch is the new fence, so every later version's name tells how high epochs have been."""
+    """Begins a restore with a new fence and a new epoch. The two get the same number, so the fence
+    in any later version's name is an upper bound on the epochs so far."""
     if state.fence_holder == token:
         return state
     fence = max(state.epoch, seen_epoch, state.fence, seen_fence) + 1
@@ -35,13 +37,17 @@ def begin_restore(
 
 
 def last_seen(seen: Sequence[LogState]) -> LogState:
-    """By its head first: a log that has gone back makes up its revisions with new fences.
+    """Merges the stores' high-water marks into the state from which a restore continues.
 
-    Such a log may also keep versions again that another state has released, and stores deleted.
-    And it may have lost a keep, and have had one other change of the keeps in its place.
+    The mark with the highest head is the basis. Revisions decide only ties, because a log that has
+    gone backwards gains revisions again with each new fence.
 
-    So the keeps are those of the states that have seen the most changes of them. Those can't have
-    let go of a version that came after their own heads, so such a keep stays too.
+    Such a log may also list versions that another state has released, and that stores have deleted.
+    So the result takes the highest floor of the epoch.
+
+    Such a log may also have lost a keep, and have had another change of the keeps in its place. So
+    the result has the keeps of all the states with the highest `keeps_revision`. Those states can't
+    have let go of a version later than their own heads, so a keep of such a version stays too.
     """
     last = max(
         seen,
@@ -58,9 +64,11 @@ def last_seen(seen: Sequence[LogState]) -> LogState:
 
 
 def best_to_restore(attempts: Iterable[Attempt], seen: Iterable[LogState]) -> list[Attempt]:
-    """Newest first, without the rivals for a number under which a store saw another committed.
+    """Returns the attempts that a restore may use, newest first.
 
-    A rival may have the higher fence, if its publisher took that in a log that had gone back.
+    An attempt is left out if a store saw a different attempt committed under the same version. The
+    attempt that is left out may have the higher fence, if its publisher took the fence in a log
+    that had gone backwards.
     """
     heads = {state.head.attempt for state in seen if state.head}
     taken = {head.version for head in heads}

@@ -1,4 +1,7 @@
-"""What a store or a relay may delete. Each answer stays true however old `state` has become."""
+"""This module decides what a store or a relay may delete.
+
+An answer that allows a deletion stays true however old `state` has become.
+"""
 
 from collections.abc import Container
 
@@ -8,16 +11,17 @@ from weightrelay.protocol.manifest import Manifest
 
 
 def is_garbage(attempt: Attempt, state: LogState, chain: Container[Attempt] | None) -> bool:
-    """`chain` holds the attempts of all the kept versions, or is None if they aren't known."""
+    """Says whether an attempt's files may be deleted. `chain` holds the attempts of all the
+    retained versions, or is None if they aren't known."""
     if state.is_set_aside(attempt):
         return False
     if attempt.version > state.version:
-        return attempt.fence < state.fence  # It can no longer commit.
+        return attempt.fence < state.fence  # A fenced attempt can no longer commit.
     return state.has_released(attempt.version) or (chain is not None and attempt not in chain)
 
 
 def is_superseded(attempt: Attempt, state: LogState) -> bool:
-    """Whether a keyframe compacted from this version is unrecorded, and can never be recorded."""
+    """Says whether this attempt's compacted keyframe is not in the log, and never can be."""
     named = [*(it.entry for it in state.kept_keyframes), *filter(None, [state.compacting])]
     is_named = any(entry.attempt == attempt for entry in named)
     if (
@@ -31,7 +35,7 @@ def is_superseded(attempt: Attempt, state: LogState) -> bool:
 
 
 def compaction_bytes(state: LogState, manifest: Manifest) -> int:
-    """The size of this version's keyframe, if it is recorded, or else a guess from the newest."""
+    """Returns the recorded size of this version's keyframe, or an estimate from the newest."""
     for keyframe in state.kept_keyframes:
         if keyframe.entry == manifest.entry:
             return keyframe.size_bytes
@@ -39,7 +43,7 @@ def compaction_bytes(state: LogState, manifest: Manifest) -> int:
 
 
 def older_chain_bytes(state: LogState) -> int:
-    """What the head doesn't need: the older keyframes, and the deltas up to the newest."""
+    """Returns the size of what the head doesn't need: all before the newest keyframe."""
     if not state.keyframes:
         return 0
     ends = [(chain.keyframes[0].entry, chain.head) for chain in state.ended]
@@ -49,7 +53,6 @@ def older_chain_bytes(state: LogState) -> int:
 
 
 def is_sent(state: LogState, version: int, send_every: int) -> bool:
-    """Whether this version's keyframe crosses the links, where the others are compacted by
-    relays."""
+    """Says whether relays download this version's keyframe, instead of compacting their own."""
     previous = max((k.version for k in state.keyframes if k.version < version), default=version)
     return version // send_every > previous // send_every

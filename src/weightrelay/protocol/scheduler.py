@@ -1,20 +1,23 @@
-"""Which item to request from which source, and when to give up on a source.
+"""This module decides which item to request from which source, and when to give up on a source.
 
-Workers, relays, stores and the fan-out simulator all run this class. It does no I/O and reads no
-clock: events and the time go in, and requests come out. journal/mesh.md says why it is like this.
+Workers, relays, stores and the fan-out simulator all run `Scheduler`. It does no I/O and reads no
+clock: events and the time go in, and requests come out. journal/mesh.md explains the design. A
+source *owes* a reply to each request that is outstanding.
 
-1. Only what a source has announced is requested from it, so its silence means failure.
+1. A source is asked only for what it has announced, so its silence means failure.
 2. The least busy source is asked for the lowest missing item that it has announced.
-3. A source that owes replies must keep sending. If it misses its deadline it is *overdue*: others
-   are asked for what it owes, and it gets no new request until it replies. If it never does, it is
-   disconnected. Bytes may be mere padding, so in the region no request is waited on for ever.
-   If all of the region's sources are often silent, their replies are queued, and they get longer.
+3. A source that owes replies must keep sending. If it misses its deadline it is *overdue*: other
+   sources are asked for what it owes, and it gets no new request until it replies. If it never
+   replies, it is disconnected. Bytes may be mere padding, so within the region every request also
+   has a hard timeout. If all the region's sources are often silent, their replies are queued at
+   this node's NIC, and their deadlines grow.
 4. A store across the link is asked only for what `crossing.py` allows, the oldest version first.
    Only a relay has such sources.
-5. A series is *awaited* once a node needs it, which is after its commit. If no item of its version
-   or an earlier one, and no snapshot piece, then arrives for a while, the series has *stalled*.
-   A worker then asks its relays for help. A relay brings it over the link if a worker is waiting
-   for it. If none is, the workers have had it from the other relays, and it is *left* to those.
+5. A series is *awaited* once a node needs it, which is after its commit. The series has *stalled*
+   if no item of its version or an earlier version, and no snapshot piece, then arrives for a while.
+   A worker then asks its relays for help. A relay downloads the series over the link if a worker is
+   waiting for it. If no worker is waiting, the other relays have supplied the workers, and the
+   series is *left* to those relays.
 """
 
 import math
@@ -67,25 +70,31 @@ class Scheduler:
         rank: Callable[[str], int] = lambda _: 0,
         claimed: ItemSet | None = None,
     ) -> None:
-        """All but `timing` are for a relay. `owned` gives its share of a series, `is_needed` says
-        whether a worker is waiting for one, the store of the lowest `rank` is used first, and
-        `claimed` is kept equal to what it has requested over the link."""
+        """Makes a scheduler. Every argument but `timing` is only for a relay.
+
+        `owned` gives the relay's share of a series, and `is_needed` says whether a worker is
+        waiting for a series. The store with the lowest `rank` is used first. The scheduler keeps
+        `claimed` equal to what the relay has requested over the link.
+        """
         self._timing, self._is_needed = timing, is_needed
         self._table = Table()
         self._sources, self._wants = self._table.sources, self._table.wants
         self._region_pace, self._silences = Pace(), Silences()
-        self.preferred = ItemSet()  # These are requested before the others of their series.
-        self._from_peers = deque[tuple[float, int]]()  # in the last `stall_s`: when, and the bytes
-        # When each stopped being wanted. A version keeps its turn on the link across a short gap.
+        self.preferred = ItemSet()  # These items are requested before the others of their series.
+        # These are the times and sizes of the deliveries from peers in the last `stall_s`.
+        self._from_peers = deque[tuple[float, int]]()
+        # This records when each series that was wanted while pending stopped being wanted. If it is
+        # wanted again soon, it keeps its priority on the link.
         self._lately_pending: dict[Series, float] = {}
-        self.is_keyframe: Callable[[Series], bool] = lambda _: False  # A relay knows by the log.
+        # A relay sets this callback, and answers from the log.
+        self.is_keyframe: Callable[[Series], bool] = lambda _: False
         self.received_bytes = 0
         self.link = Crossing(self._table, timing, owned, rank, claimed or ItemSet())
 
-    # Events.
+    # These methods report events to the scheduler.
 
     def want(self, series: Series, bits: int, now_s: float, *, is_awaited: bool) -> None:
-        """Replaces what is wanted of a series. Bits from ALL stand for whatever is announced."""
+        """Sets the wanted items of a series. Bits derived from ALL match whatever is announced."""
         want = self._wants.setdefault(series, Want())
         if not bits or bits != want.bits:
             self._table.changed()
@@ -96,7 +105,7 @@ class Scheduler:
             want.awaited_since_s, want.stalls_at_s = now_s, now_s + self._timing.stall_s
 
     def sized(self, series: Series, size_bytes: int) -> None:
-        """An item that is wanted of this series is about this large."""
+        """Records the approximate size of a wanted item of this series."""
         if want := self._wants.get(series):
             want.largest_bytes = max(want.largest_bytes, size_bytes)
 
@@ -107,17 +116,18 @@ class Scheduler:
         self._sources[name] = (self.link.connected if kind.is_across_link else Source)(name, kind)
 
     def disconnected(self, name: str, now_s: float) -> ItemSet:
-        """Returns what it had announced."""
+        """Removes a source, and returns what it had announced."""
         source = self._sources.pop(name)
         self._table.changed()
-        if source.owed and source.reply_bytes:  # It may be the network that has become slow.
+        # Time the unfinished reply too, since the network itself may have become slow.
+        if source.owed and source.reply_bytes:
             self._pace_of(source).add(source.reply_bytes, now_s - source.reply_began_s)
         self.link.disconnected(source)
         return source.announced
 
     def announced(self, name: str, series: Series, held: int, crossing: int = 0) -> None:
         source = self._sources[name]
-        if series.compacted:  # It has no manifest.
+        if series.compacted:  # A compacted series has no manifest.
             held = without(held, 1)
         source.announced[series], source.crossing[series] = held, crossing
         source.silent_ticks = 0
@@ -125,8 +135,8 @@ class Scheduler:
         self._table.changed()
 
     def received(self, name: str, size_bytes: int, now_s: float) -> None:
-        """Bytes have arrived, which puts off the deadline: a large piece may take as long as it
-        needs. In the region they count for their size, so that a trickle doesn't."""
+        """Extends a source's deadline because bytes have arrived, so a large piece can't time out.
+        Within the region the extension depends on the size, so that a trickle earns little time."""
         source = self._sources[name]
         source.reply_bytes += size_bytes
         if isinstance(source, Store) and source.tick_bytes:
@@ -139,7 +149,7 @@ class Scheduler:
             source.deadline_s = min(deadline_s, source.deadline_s + earned_s)
 
     def checking(self, name: str, now_s: float) -> None:
-        """This node is still busy with the source's last reply, which is not the source's fault."""
+        """Restarts a source's deadline while this node is still checking its last reply."""
         source = self._sources[name]
         source.deadline_s, source.heard_at_s = self._deadline_for(source, now_s), now_s
 
@@ -153,11 +163,13 @@ class Scheduler:
         arrived_s: float = math.inf,
         more: Sequence[Item] = (),
     ) -> None:
-        """The source has sent the item, and it was not found to be wrong. It had been arriving
-        `since_s`, which under a standing request may be long before it was known to be owed.
-        Its check began at `arrived_s`, which may be before that of the last reply ended.
+        """Records that the source has sent an item, which was not found to be corrupt.
 
-        `more` are the other pieces of its pack, which is timed as one reply of `size_bytes`."""
+        `since_s` is when the item began to arrive, which under a standing request may be long
+        before it became owed. `arrived_s` is when its check began, which may be before the previous
+        reply's check ended. `more` lists the other pieces of the item's pack. The whole pack is
+        timed as one reply of `size_bytes`.
+        """
         source, items = self._sources[name], [item, *more]
         series, bits = locate_all(items)
         took_s = now_s - min(source.reply_began_s, max(since_s, source.replied_at_s), arrived_s)
@@ -199,12 +211,13 @@ class Scheduler:
         self._age_the_region(now_s)
         return TickResult(self._check_deadlines(now_s), *self._check_stalls(now_s))
 
-    # Decisions.
+    # These methods decide what to request.
 
     def requests(self, now_s: float) -> list[tuple[str, Item]]:
-        """What to request now, and from whom. The caller must send them all.
+        """Returns the requests to make now, as pairs of source and item. The caller sends them all.
 
-        A fast source is asked for a whole pack at each choice, since choosing is slow."""
+        Choosing is slow, so each choice asks a fast source for a whole pack.
+        """
         missing = {
             it: bits for it, bits in self._table.open.items() if bits or self._is_held_up(it)
         }
@@ -237,7 +250,7 @@ class Scheduler:
         return requests
 
     def fall_due(self, now_s: float) -> list[tuple[str, Series, int]]:
-        """The items of standing requests that have just become owed. The caller tells the store."""
+        """Returns the standing items that have just become owed. The caller tells each store."""
         due = []
         for store, series, bits in self.link.due():
             self._request(store, series, bits, series.items(bits), now_s)
@@ -245,8 +258,8 @@ class Scheduler:
         return due
 
     def is_reply(self, name: str, item: Item, now_s: float, more: Sequence[Item] = ()) -> bool:
-        """Returns whether the source may send this item, and `more` of its series. Those that are
-        of a standing request become owed."""
+        """Says whether the source was asked for this item, and for `more` of the same series. Any
+        of them that were in a standing request become owed."""
         source = self._sources[name]
         unowed = [it for it in (item, *more) if it not in source.requested_at_s]
         if unowed:
@@ -256,7 +269,7 @@ class Scheduler:
             self._request(source, series, bits, unowed, now_s)
         return True
 
-    # Questions.
+    # These methods answer questions about the scheduler's state.
 
     def is_wanted(self, series: Series) -> bool:
         return series in self._wants
@@ -277,20 +290,22 @@ class Scheduler:
         return self._table.announced(series)
 
     def announced_series(self, *, by_stores: bool = False) -> list[Series]:
-        """Any other source may have made up thousands."""
+        """Returns every announced series. A source that is not a store may invent thousands."""
         sources = self.link.stores if by_stores else self._sources.values()
         return list({series: None for source in sources for series in source.announced.series})
 
     def available(self, series: Series) -> int:
-        """From any kind of source. A bootstrapping worker asks dozens of times at each message."""
+        """Returns `available_from` for all sources in the region. The result is cached, because a
+        bootstrapping worker calls this dozens of times for each message."""
         if series not in (known := self._table.available):
             known[series] = self.available_from(series, (PEER, SERVER))
         return known[series]
 
     def available_from(self, series: Series, kinds: Container[Kind]) -> int:
-        """What sources in this region have announced, or are sending, if they can be believed.
+        """Returns the items that reliable sources of these kinds have announced, or are sending.
 
-        An honest one refuses a whole queue of requests if it has moved on while they waited.
+        A source is reliable unless it is overdue or has refused more than one queue of requests.
+        Even an honest source refuses a whole queue, if it has moved on while the requests waited.
         """
         return union(
             [
@@ -306,16 +321,16 @@ class Scheduler:
         series, position = locate(item)
         return bool(self.available(series) >> position & 1)
 
-    # Choosing.
+    # These methods choose the source and the item.
 
     def _preference(self, source: Source) -> tuple[int, int, int, float]:
-        """Stores come first, since they may be asked only for what the region can't supply."""
+        """Ranks sources. Stores come first, as they may be asked only for what the region lacks."""
         if isinstance(source, Store):
             return source.refusals, 0, -source.owed, self.link.rank_of(source)
         return source.refusals, 1, source.owed, 0
 
     def _is_held_up(self, series: Series) -> bool:
-        """Whether what has been requested of it may be requested from another source too."""
+        """Says whether this series' outstanding items may be requested from a second source."""
         return self._wants[series].is_hurried or self.link.is_held_up(series)
 
     def _may_ask(self, source: Source, series: Series, unrequested: int) -> int:
@@ -328,10 +343,14 @@ class Scheduler:
         return unrequested & source.announced[series]
 
     def _may_ask_in_a_hurry(self, relay: Source, series: Series, unrequested: int) -> int:
-        """It may be this worker's own NIC that is slow, and the relay may be serving hundreds. So
-        it is asked for one item at a time: a queue would grow overdue, and be requested twice. It
-        is asked only last for what peers owe. While they deliver more quickly than it last did, it
-        is asked only for what they don't have, such as a piece that this worker is to seed."""
+        """Returns the items that a worker which is late with a delta may request from a relay.
+
+        The bottleneck may be this worker's own NIC, and the relay may be serving hundreds. So the
+        relay is asked for one item at a time, since a queue would become overdue and be requested
+        twice. Items that peers owe come last. While the peers deliver faster than the relay last
+        did, the relay is asked only for items that they lack, such as a piece for this worker to
+        seed.
+        """
         peers_bytes_per_s = sum(size for _, size in self._from_peers) / self._timing.stall_s
         if relay.owed:
             return 0
@@ -342,14 +361,14 @@ class Scheduler:
         return offered & unrequested or offered & self._table.unrequested(series, relays)
 
     def _most_urgent(self, offered: dict[Series, int], kind: Kind) -> Item | None:
-        """Deltas come before snapshots, and versions that are still being published come last.
+        """Returns the next item to request: deltas before snapshots, and pending versions last.
 
         A worker takes each span through a whole chain before it begins the next span. So among the
-        deltas of a chain the position counts first, and the worker can build as they arrive.
-        A version that was wanted while pending is part of the chain once a later one is.
+        deltas of a chain the position counts first, and the worker can build as they arrive. A
+        version that was wanted while pending counts as part of the chain once a later version does.
 
-        But such versions are due one after the other, so they cross the link in their order, and
-        ahead of any chain that a worker has missed.
+        Across the link, versions that were wanted while pending go in order of version, because
+        their deadlines come in that order. They also go before any chain that a worker has missed.
         """
         choices = [series for series, bits in offered.items() if bits]
         if len(choices) < 2:
@@ -371,8 +390,11 @@ class Scheduler:
         return series.item_at(lowest(offered[series]))
 
     def _comes_last(self, series: Series) -> bool:
-        """A keyframe that a relay has missed waits for the deltas, so they are progress for it too.
-        Its positions don't compare with theirs, and no span can be finished without them."""
+        """Says whether the series is a keyframe that this relay missed while it was pending.
+
+        Such a keyframe waits for the deltas, and their arrival counts as its progress too. No span
+        can be finished without the deltas, and its positions can't be compared with theirs.
+        """
         return not self._wants[series].was_pending and self.is_keyframe(series)
 
     def _age_the_region(self, now_s: float) -> None:
@@ -385,12 +407,12 @@ class Scheduler:
             if source.replied_at_s < now_s - self._timing.disconnect_s:
                 source.last_bytes_per_s = math.inf
 
-    # A source's states.
+    # These methods move a source between its states.
 
     def _request(
         self, source: Source, series: Series, bits: int, items: Iterable[Item], now_s: float
     ) -> None:
-        """Takes the same items as a bitmap and by name, since converting a long bitmap is slow."""
+        """Marks items as owed. It takes both `bits` and `items`, since converting is slow."""
         source.requested[series] |= bits
         source.requested_at_s.update(dict.fromkeys(items, now_s))
         if isinstance(source, Store):
@@ -420,16 +442,23 @@ class Scheduler:
         source.heard_at_s, source.longest_silence_s = now_s, 0.0
 
     def _excuse_those_behind(self, requested_at_s: float, now_s: float) -> None:
-        """While replies queue at this node's NIC, the reply to an earlier request shows that the
-        queue has yet to reach the later ones. So their sources get a new deadline."""
+        """Restarts the deadlines of the sources whose requests are later than one just answered.
+
+        This applies only while replies queue at this node's NIC. The reply to an earlier request
+        then shows that the queue has not yet reached the later requests.
+        """
         if self._silences.allowance_s > self._timing.deadline_s:
             for source in self._table.in_region():
                 if next(iter(source.requested_at_s.values()), -math.inf) > requested_at_s:
                     source.deadline_s = self._deadline_for(source, now_s)
 
     def _check_deadlines(self, now_s: float) -> list[str]:
-        """An overdue store is disconnected at once, or what it owes could cross the link twice. So
-        is one that another source has overtaken, since nothing else takes a request back."""
+        """Marks the sources that are overdue, and returns the sources to disconnect.
+
+        An overdue store is disconnected at once, or the items that it owes could cross the link
+        twice. So is a store that another source has overtaken, since nothing else cancels a
+        request.
+        """
         to_disconnect, overtaken = [], self.link.overtaken()
         for source in self._sources.values():
             if not source.owed:
@@ -451,16 +480,19 @@ class Scheduler:
     def _pace_of(self, source: Source) -> Pace:
         return self.link.pace if source.kind.is_across_link else self._region_pace
 
-    # Stalls.
+    # These methods detect stalls.
 
     def _put_off_stalls(self, item: Item, size_bytes: int, now_s: float) -> None:
-        """A fleet that is merely slow must not fall back, so any delivery counts as progress, and
-        for later versions too, which are queued behind it. It doesn't count for earlier versions:
-        peers may have evicted those. But a snapshot piece does, as it takes their place.
+        """Postpones the stall timers for which this delivery counts as progress.
 
-        A relay knows how fast the link is. It counts a delivery for what that would have taken to
-        cross, so that another relay can't hold it up by passing on a piece now and then. One that
-        has withdrawn could do no better itself, so it counts as a worker does.
+        A fleet that is merely slow must not fall back. So a delivery counts for its own version,
+        and for later versions, which are queued behind it. It doesn't count for earlier versions,
+        which peers may have evicted, unless it is a snapshot piece, which replaces those versions.
+
+        A relay knows the link's speed. It postpones a stall only by the time that the item would
+        have taken to cross, so that a sibling can't delay it by passing on a piece now and then. A
+        relay that has withdrawn from the link could do no better itself, so it counts like a
+        worker.
         """
         self.received_bytes += size_bytes
         earned_s = math.inf if self.link.has_withdrawn else self.link.time_s(size_bytes)
@@ -472,9 +504,9 @@ class Scheduler:
                 want.stalls_at_s = max(want.stalls_at_s, earned_until_s)
 
     def _check_stalls(self, now_s: float) -> tuple[list[Series], list[Series]]:
-        """Returns those that have stalled, and those that are left to the other relays.
+        """Returns the series that have stalled, and the series that are left to the other relays.
 
-        A stall's timer is stopped only here, so it survives short gaps between awaited items.
+        Only this method stops a stall timer, so a timer survives short gaps between awaited items.
         """
         crossing_version = self.link.oldest_held_up(now_s)
         stalled, left, since_s = [], [], now_s - self._timing.stall_s

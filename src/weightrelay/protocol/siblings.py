@@ -1,6 +1,7 @@
-"""Which of a region's other relays a relay believes, and what they hold or have requested.
+"""This module tracks a relay's *siblings*, the other relays of its region, and which it trusts.
 
-`crossing.py` leaves that to them. This does no I/O and reads no clock.
+A sibling *claims* the items that it holds or has requested, and `crossing.py` doesn't request a
+trusted sibling's claims over the link. The module does no I/O and reads no clock.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -48,13 +49,14 @@ class Sibling(Enum):
 class Siblings:
     def __init__(self, table: Table) -> None:
         self._table, self._wants = table, table.wants
-        self._parted: dict[str, Source] = {}  # by sibling: what its notes say
+        self._parted: dict[str, Source] = {}  # what each parted sibling's notes announce
         self.distrusted: Collection[str] = ()
         self.slow: Collection[str] = ()
 
     def parted(self, relays: Mapping[str, Iterable[Announcement]]) -> None:
-        """These are now the relays that are up but out of reach, with what they have announced.
-        Their manifests are of no use, as this relay needs its own."""
+        """Sets the siblings that are up but partitioned from this relay, and their announcements.
+        Their claims to manifests are ignored, because this relay needs its own copy of a manifest.
+        """
         self._parted = {name: Source(name, SERVER) for name in relays}
         for name, relay in self._parted.items():
             for it in relays[name]:
@@ -62,20 +64,21 @@ class Siblings:
                 relay.crossing[it.series] |= unpack(it.crossing) & ~1
 
     def fell_silent(self, name: str) -> None:
-        """A relay has missed its heartbeats, so what it had requested must cross for another."""
+        """Drops the requests of a sibling that has missed heartbeats, so others take over."""
         self._table.sources[name].crossing = ItemSet()
         self._table.sources[name].silent_ticks += 1
 
     def claimants(self, series: Series) -> list[str]:
-        """The other relays that say that they hold, or have requested, what is wanted of it."""
+        """Returns the siblings that claim any wanted item of this series."""
         bits = self._wants[series].bits if series in self._wants else 0
         siblings = self.believed()
         return [it.name for it in siblings if bits & (it.announced[series] | it.crossing[series])]
 
     def believed(self) -> list[Source]:
-        """The other relays whose word counts. One that is merely slow still has what it holds.
+        """Returns the siblings whose claims count. A sibling that is merely overdue still counts.
 
-        What a failed one held counts for a tick more, in which `Prefetcher` drops whole versions.
+        The items that a failed sibling held count for one more tick, in which `Prefetcher` drops
+        whole versions.
         """
         known = *self._table.in_region(), *self._parted.values()
         return [it for it in known if self._state_of(it).is_believed]
@@ -94,11 +97,12 @@ class Siblings:
         return union([it.requested[series] for it in slow])
 
     def taken(self, series: Series) -> int:
-        """What another relay holds or has requested."""
+        """Returns the items that a trusted sibling holds or has requested."""
         return union([it.announced[series] | it.crossing[series] for it in self.believed()])
 
     def next_requests_of(self, sibling: Source) -> int:
-        """How many it may make before this relay hears of them: one for each that is open, and
-        one for each piece that its announcements may be queued behind."""
+        """Estimates how many requests a sibling may make before this relay hears of them. That is
+        one for each open request, and one for each piece that its announcements may queue behind.
+        """
         count = sum((sibling.crossing[it] & w.bits).bit_count() for it, w in self._wants.items())
         return count and count + sibling.owed

@@ -1,6 +1,7 @@
-"""A store's word that an attempt was committed under its number, which a relay can pass on.
+"""A signed commit is a store's statement that an attempt was committed, which a relay can forward.
 
-It is given only of a version before the head. That is confirmed, so the word stays true for ever.
+A store signs this only for a version before the head. Such a version is confirmed, so the statement
+stays true for ever.
 """
 
 from weightrelay.codec import envelope

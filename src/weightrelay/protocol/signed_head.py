@@ -1,16 +1,16 @@
-"""A read of the log that proves to each of many workers that it was made after they asked.
+"""A signed head is one read of the log that proves to many workers that it came after they asked.
 
-Every worker sends a fresh nonce. The relay hashes the nonces into one Merkle root, and a store
-signs the log's state together with that root, having read the state after the root arrived. A
-worker that finds its own nonce under the signed root knows that the read is newer than its
-question. The relay can withhold the answer, but can neither forge it nor reuse an old one.
+Every worker sends a fresh nonce. The relay hashes the nonces into one Merkle root. A store reads
+the log's state after the root has arrived, and signs the state together with the root. A worker
+that finds its own nonce under the signed root knows that the read is newer than its request. The
+relay can withhold the answer, but can neither forge an answer nor replay an old one.
 
-A read for the public nonce is a *commit notification*. It shows that a version was committed, which
-is all that a swap needs, and says nothing of when. So it can be passed on at once, but keeps nobody
-fresh.
+A read for the public nonce is a *commit notification*. It proves that a version was committed,
+which is all that a swap needs, but not when the read was made. So a relay can forward it at once,
+but it renews no worker's lease.
 
-A store also signs whether it knows the head to be *confirmed* (`store/witness.py`). One that isn't
-could still be lost unnoticed, so a worker counts how far behind it that leaves it, and no more.
+A store also signs whether it knows the head to be *confirmed* (`store/witness.py`). An unconfirmed
+head could still be lost unnoticed, so a worker uses it only to count how far behind it is.
 """
 
 from collections.abc import Sequence
@@ -36,34 +36,35 @@ class HeadQuery(msgspec.Struct, frozen=True, array_like=True):
 
     nonce: Nonce
     known_version: int
-    urgent: bool  # If not, the relay holds the query until its next read.
+    urgent: bool  # If False, the relay holds the query until its next regular read.
     # Without an address, the worker is left out of the relay's reports.
     address: Address | None = None
-    # Word of a later version will do for an answer.
+    # The worker accepts the commit notification of a later version as an answer.
     takes_notification: bool = False
     report: Report | None = None
 
 
 class SignedHead(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
-    state: bytes  # as encoded by the store, since the signature covers these very bytes
+    # This stays as the store encoded it, since the signature covers these exact bytes.
+    state: bytes
     root: Nonce
     signature: bytes
-    ages_s: Ages = {}  # of the last few versions: unsigned, and only for reports
-    store: str = ""  # its name, for an asker that counts stores
+    ages_s: Ages = {}  # The last few versions' ages are unsigned, and only for reports.
+    store: str = ""  # the store's name, for a caller that counts a quorum of stores
     is_confirmed: bool = True
-    boot_id: str = ""  # likewise for an asker that counts stores
+    boot_id: str = ""  # also for a caller that counts a quorum
 
 
 class HeadAnswer(msgspec.Struct, frozen=True, array_like=True):
     head: SignedHead
-    # The way from the asker's nonce up to the root: its place, and its neighbour at each level.
+    # These are the Merkle proof of the asker's nonce: its leaf's index, and each level's sibling.
     index: Annotated[int, msgspec.Meta(ge=0)]
     path: Annotated[list[Nonce], msgspec.Meta(max_length=32)]
-    is_notification: bool = False  # The way up starts at the public nonce, and not at the asker's.
+    is_notification: bool = False  # The proof is of the public nonce, and not of the asker's.
 
 
 class Batch:
-    """The Merkle tree over one or more nonces."""
+    """A batch is the Merkle tree over one or more nonces."""
 
     def __init__(self, nonces: Sequence[bytes]) -> None:
         self._levels = [[_leaf(nonce) for nonce in nonces]]
@@ -77,12 +78,13 @@ class Batch:
         return HeadAnswer(head, index, path)
 
     def notification(self, head: SignedHead) -> HeadAnswer:
-        """The first of the nonces must have been the public one."""
+        """Returns a commit notification. The batch's first nonce must be the public nonce."""
         return msgspec.structs.replace(self.answer(head, 0), is_notification=True)
 
 
 def unvouched(nonce: bytes) -> bytes:
-    """The root for a read that is one store's word alone. No worker's nonce can lead to it."""
+    """Returns the root for a read that no second store has checked. No Merkle proof can lead to
+    this root, so no worker accepts the read."""
     return blake3(b"\2" + nonce).digest()
 
 
@@ -92,9 +94,9 @@ def sign_head(state: LogState, root: bytes, sign: Sign, *, is_confirmed: bool = 
 
 
 def state_tag(state: bytes) -> str:
-    """Names a state that the asker has, so that it needn't cross the link again.
+    """Returns a short tag for a state that the asker has, so that the reply can omit the state.
 
-    It proves nothing: the asker puts the state back, and the signature must cover that.
+    The tag proves nothing. The asker puts its own copy back in the reply, and checks the signature.
     """
     return blake3(state).hexdigest(8)
 

@@ -1,20 +1,22 @@
-"""A relay's decisions about its region: which pieces it brings over the link, and who gets them.
+"""This module decides which pieces a relay downloads, and to which workers it announces them.
 
-A relay that served each of its workers would send 300 copies of a version. So workers feed each
+A relay that served each of its workers would send 300 copies of a version. So workers supply each
 other, and the relay is their tracker, as in BitTorrent. It gives each worker a few random peers,
-and announces each new piece to only one or two workers (super-seeding).
+and announces each new piece to only one or two workers, the piece's *seeds* (super-seeding). An
+item is *shown* to a worker when the relay announces it to that worker.
 
-That leaves the workers whose peers can't or won't supply them. They report that they have stalled.
-The relay then *unchokes* a few, which means that it announces to them all that it holds so far,
-and it introduces the stalled workers to each other.
+A worker whose peers can't or won't supply it reports that it has stalled. The relay then *unchokes*
+a few stalled workers, which means that it announces to them all that it holds so far. It also
+introduces the stalled workers to each other.
 
-All workers show the same certificate, so one may connect any number of times. Seeds, lists of peers
-and help are therefore shared out among the hosts that connections come from. But it may have many
-hosts, or its victims'. So a worker that goes on lacking what the relay holds is *rescued*: it is
-unchoked by its own wait alone, and only its own word chokes it again.
+All workers present the same certificate, so a malicious worker can connect any number of times (a
+Sybil attack). Seeds, lists of peers and help are therefore shared out among the hosts that
+connections come from. But the attacker may have many hosts, or share its victims' hosts. So a
+worker that keeps lacking what the relay holds is *rescued*: it is unchoked outside any quota,
+because of its own wait alone, and only its own report can choke it again.
 
-A worker that accepts no inbound connection could pass nothing on, so it is no seed, and is listed
-last. If it has no peer either, it is shown each version in its turn. See `reach.py`.
+A worker that accepts no inbound connection can't pass pieces on, so it is never a seed, and is
+listed last. If it has no peer either, it gets each version directly, in its turn. See `reach.py`.
 """
 
 import math
@@ -36,44 +38,47 @@ W = TypeVar("W", bound=Hashable)
 MAX_WORKERS = 20_000
 # Each worker picks this many peers, and is picked by as many on average.
 PICKED_PEERS = 3
-# A piece enters the region's mesh at this many workers from the relay that owns it, and at one
-# from each other relay. The owner also sends it to that relay, so on average each sends two copies.
+# The relay that owns a piece seeds it to this many workers, and each other relay seeds it to one.
+# The owner also sends it to the other relay, so on average each relay sends two copies.
 OWNER_SEEDS = 2
 
 _LISTED_PEERS = 6
 _LEAST_UNCHOKED = 2
-# The quota grows by the first factor, so that 300 workers with no peers at all are served within
-# 30 s. It grows by the second if unchoked workers have stalled, since the relay may be overloaded.
+# The quota of unchoked workers grows by the first factor, so that 300 workers with no peers are all
+# served within 30 s. If unchoked workers have stalled, the relay may be overloaded, and the quota
+# grows by the second factor.
 _FAST_GROWTH, _SLOW_GROWTH = 8, 2
-_MOST_UNHELPED = 4  # Fewer may just be slow themselves.
-# A worker is sure to be rescued after this many more stalls. One that is bootstrapping has longer,
-# and costs far more. Until then its chance grows from one in `_RESCUE_ODDS`, so that the first few
-# can feed the rest.
+# If more unchoked workers than this stall, the relay is overloaded. Fewer may be slow themselves.
+_MOST_UNHELPED = 4
+# A worker is sure to be rescued after this many more stalls. A bootstrapping worker waits longer,
+# because it has a later deadline and costs far more. Until then the chance of a rescue grows from
+# one in `_RESCUE_ODDS`, so that the first few rescued workers can supply the rest.
 RESCUE_STALLS, _BOOTSTRAP_RESCUE_STALLS, _RESCUE_ODDS = 2, 6, 256
 # A piece that the relay holds has usually reached every worker in this time.
 _SPREAD_S = 4.5
 
-# But a keyframe's piece may need several times as long as it did on the link.
+# A keyframe's piece may need several times as long to spread as it took to cross the link.
 _SPREADING_CROSSINGS, _MOST_SPREADING_S = 5, 20.0
 
 
 def spreading_s(crossing_s: float, stall_s: float) -> float:
-    """How long a keyframe's piece is left to the mesh, if it took this long on the link.
+    """Returns how long a keyframe's piece is shown only to its seeds, given its time on the link.
 
-    Where pieces take seconds, workers stall though nothing is wrong. If those that are unchoked
-    took each new piece from the relay, its NIC would fall behind the link, and all would stall.
+    Where pieces take seconds, workers stall although nothing is wrong. If the unchoked workers took
+    each new piece from the relay, the relay's NIC would fall behind the link, and all would stall.
     """
     return min(max(_SPREADING_CROSSINGS * crossing_s - stall_s, 0.0), _MOST_SPREADING_S)
 
 
 def owned_by(rank: int, relay_count: int, series: Series) -> int:
-    """The items of a series that one of a region's relays brings over the link."""
+    """Returns the items of a series that the relay with this `rank` downloads over the link."""
     return _turns(relay_count)[(rank + series.version) % relay_count]
 
 
 @lru_cache(maxsize=4)
 def _turns(count: int) -> list[int]:
-    """Relays take turns by range, and within a range, since most ranges have only one piece."""
+    """Returns one bitmap for each of `count` relays. Ownership rotates from range to range as well
+    as within a range, because most ranges have only one piece."""
     period = count * PIECES_PER_RANGE
     one_period = (1).to_bytes(period // 8, "little")
     repeats = int.from_bytes(one_period * (MAX_PIECES // period + 1), "little")
@@ -85,13 +90,14 @@ def _turns(count: int) -> list[int]:
 
 @dataclass
 class _Wait:
-    """One worker's run of stalls for items that the relay held."""
+    """Tracks one worker's consecutive stalls for items that the relay held."""
 
     stalled_at_s: float = -math.inf
-    # It counts from the first stall that was repeated for the same item. Until there is one, its
-    # peers are bringing what it lacks, however slowly.
+    # The wait begins with the first stall that was later repeated for the same item. Until a stall
+    # is repeated, the worker's peers are bringing what it lacks, however slowly.
     began_s: float = math.inf
-    asked: dict[Series, tuple[int, float]] = field(default_factory=dict)  # what, and when
+    # This has the items that the worker asked for in each series, and when it asked.
+    asked: dict[Series, tuple[int, float]] = field(default_factory=dict)
 
     def add(self, series: Series, items: int, now_s: float, stall_s: float) -> None:
         before, at_s = self.asked.get(series, (0, now_s))
@@ -108,28 +114,34 @@ class _Worker:
     host: str
     seeded: ItemSet = field(default_factory=ItemSet)
     is_alone: bool = False
-    turn_at_s: float = -math.inf  # when it was last shown what is rationed
+    turn_at_s: float = -math.inf  # when the worker was last shown the rationed items
     unchoked_version: int = 0
     wait: _Wait = field(default_factory=_Wait)
     rescued_version: int = 0
-    lacked: dict[Series, tuple[int, float]] = field(default_factory=dict)  # while late, and when
+    # This has the items that the worker lacked while it was late with a delta, and when.
+    lacked: dict[Series, tuple[int, float]] = field(default_factory=dict)
 
 
 @dataclass
 class _Round(Generic[W]):
-    """Unchoking goes in rounds, as long as the wait after which a stalled worker asks again."""
+    """Holds the quota for one round of unchoking. A round lasts one stall timeout, after which a
+    stalled worker asks again."""
 
     began_s: float
     quota: int = _LEAST_UNCHOKED
-    refused: Container[W] = ()  # in the round before. For these the quota is larger.
-    stalled: dict[W, bool] = field(default_factory=dict)  # each with whether it was admitted
+    # These workers were refused in the previous round, and get a larger quota.
+    refused: Container[W] = ()
+    # This maps each worker that has stalled to whether it was admitted.
+    stalled: dict[W, bool] = field(default_factory=dict)
     admitted: Counter[Hashable] = field(default_factory=Counter)  # by host
-    unhelped: set[Hashable] = field(default_factory=set)  # the hosts of any unchoked already
+    # These are the hosts of workers that stalled although they were already unchoked.
+    unhelped: set[Hashable] = field(default_factory=set)
 
     def admit(self, worker: W, host: Hashable, extra: int = 0) -> bool:
-        """Another host uses up one place of the quota, however many of its workers have one.
+        """Says whether a stalled worker fits in this round's quota, and counts it if so.
 
-        With `extra` places, one that has been refused is considered again.
+        Each other host uses one place of the quota, however many of its workers were admitted. If
+        `extra` places are given, a worker that was refused is considered again.
         """
         if worker not in self.stalled or (extra > 0 and not self.stalled[worker]):
             growth = _SLOW_GROWTH if len(self.unhelped) > 1 else _FAST_GROWTH
@@ -148,7 +160,8 @@ class _Round(Generic[W]):
 
 
 class Tracker(Generic[W]):
-    """A worker is known by its connection, `W`, so that none can speak in another's name."""
+    """Tracks a region's workers. A worker is identified by its connection, `W`, so that no worker
+    can impersonate another."""
 
     def __init__(
         self,
@@ -158,15 +171,18 @@ class Tracker(Generic[W]):
         held_back: ItemSet | None = None,
         rationed: ItemSet | None = None,
     ) -> None:
-        """What is in `spreading` is shown only to its seeds: see `spreading_s`. A part's only
-        worker is shown even that, but not what is `held_back` for another relay to send. A worker
-        with no peer is shown everything, but what is `rationed` only in its turn."""
+        """Makes a tracker, with three sets of items that limit what is shown.
+
+        Items in `spreading` are shown only to their seeds: see `spreading_s`. A part's only worker
+        is shown those too, but not the items that are `held_back` for another relay to send. A
+        worker with no peer is shown everything, but `rationed` items only in its turn.
+        """
         self._rng = rng
         self._stall_s = stall_s
         self._workers: dict[W, _Worker] = {}
         self._unreachable: dict[W, None] = {}
-        self._hosts = Counter[str]()  # with how many workers each has
-        self._turns: list[W] = []  # one of each host that has not been seeded in this pass
+        self._hosts = Counter[str]()  # the number of workers on each host
+        self._turns: list[W] = []  # one worker of each host not yet seeded in this pass
         self._round = _Round[W](-math.inf)
         self._newest_version = 0
         self.spreading = spreading or ItemSet()
@@ -180,9 +196,9 @@ class Tracker(Generic[W]):
         return iter(self._workers)
 
     def join(self, worker: W, address: str, host: str = "") -> list[str]:
-        """Returns some peers for it. A worker calls again when it has lost one.
+        """Registers a worker, and returns some peers. A worker calls again when it loses a peer.
 
-        `address` is what it says, and `host` is where its connection really comes from.
+        `address` is what the worker claims, and `host` is where its connection really comes from.
         """
         if worker not in self._workers and len(self._workers) < MAX_WORKERS:
             self._workers[worker] = _Worker(address, host)
@@ -190,7 +206,7 @@ class Tracker(Generic[W]):
         return self._sample(self._workers, worker)
 
     def note_reach(self, worker: W, *, is_unreachable: bool, is_alone: bool) -> bool:
-        """Returns whether this changes what the worker may be shown."""
+        """Records a worker's reachability, and returns whether that changes what it is shown."""
         if (known := self._workers.get(worker)) is None:
             return False
         self._unreachable.pop(worker, None)
@@ -210,8 +226,8 @@ class Tracker(Generic[W]):
         return any(map(self.is_alone, self._unreachable))
 
     def awaiting_turns(self) -> dict[W, tuple[bool, float]]:
-        """Returns the unreachable workers that have yet to be shown something rationed, each with
-        its rank in the queue. Guests come last, and count only if some worker has no feeder."""
+        """Returns the unreachable workers that have yet to be shown some rationed item, each with
+        its rank in the queue. Guests come last, and are listed only if some worker has no peer."""
         ranks, rationed = {}, [(it, self._rationed[it]) for it in self._rationed.series]
         for worker in self._unreachable if self.has_lone_worker() else ():
             known = self._workers[worker]
@@ -231,7 +247,8 @@ class Tracker(Generic[W]):
             self._hosts -= Counter([known.host])
 
     def seed(self, item: Item, *more: Item, is_owner: bool) -> None:
-        """Workers take turns, in random order, since a seed sends more copies than the others."""
+        """Chooses the seeds of these items. A seed sends more copies than other workers do, so the
+        workers take turns, in random order."""
         self._newest_version = max(self._newest_version, attempt_of(item).version)
         count = min(OWNER_SEEDS if is_owner else 1, len(self._workers))
         hosts: set[Hashable] = set()
@@ -247,11 +264,12 @@ class Tracker(Generic[W]):
                 self._workers[worker].seeded[series] |= bits
 
     def seed_among(self, item: Item, workers: Iterable[W], *, is_owner: bool) -> None:
-        """For a keyframe's piece that only these workers want. Each relay gives it one seed: the
-        link may be full for minutes, and a second would leave the relay's NIC nothing to spare.
+        """Chooses a seed for a keyframe's piece that only these workers want.
 
-        The owner draws from one half of the hosts and the other relays from the other, or both
-        seeds could be the same frozen worker.
+        Each relay chooses only one seed, because the link may be full for minutes, and a second
+        seed would leave the relay's NIC no spare capacity. The owner draws from one half of the
+        hosts and the other relays from the other half, or both seeds could be the same frozen
+        worker.
         """
         drawn = self._one_of_each_host(workers)
         ranked = sorted(drawn, key=lambda it: (self._workers[it].host, self._workers[it].address))
@@ -267,13 +285,14 @@ class Tracker(Generic[W]):
             worker.lacked.pop(series, None)
 
     def shown_to(self, worker: W, series: Series) -> int:
-        """The items of a series that may be announced to this worker."""
+        """Returns the items of a series that may be announced to this worker."""
         if (known := self._workers.get(worker)) is None:
             return 0
         last_shown = max(known.unchoked_version, known.rescued_version)
         if len(self._workers) == 1:
             return ~self._held_back[series] | known.seeded[series]
-        if known.is_alone and len(self._workers) == len(self._unreachable):  # There is no mesh.
+        # No worker can have a peer.
+        if known.is_alone and len(self._workers) == len(self._unreachable):
             return ~self._rationed[series] | known.seeded[series]
         unchoked = ~self.spreading[series] if series.version <= last_shown else 0
         if known.is_alone:
@@ -290,15 +309,17 @@ class Tracker(Generic[W]):
         is_repeated: bool = False,
         is_compacted: bool = False,
     ) -> list[str]:
-        """For a stalled worker that needs something that the relay holds. Returns peers for it.
+        """Unchokes a stalled worker if the quota allows, and returns peers for the worker.
 
-        Usually many stall for the same reason, and the first two can feed the rest. If the rest go
-        on stalling they can't reach those, so the quota grows. But if many that are unchoked
-        stall too, it is the relay that can't keep up, so it chokes them all and starts again. Only
-        a worker that `is_owed` replies counts for that, or a few that lie could deny the rest help.
+        Call this only if the relay holds an item that the worker needs. Usually many workers stall
+        for the same reason, and the first two can supply the rest. If the rest keep stalling, they
+        can't reach those two, so the quota grows. But if many unchoked workers stall too, the relay
+        is overloaded, so it chokes them all and starts again. Only a worker that `is_owed` replies
+        counts as such evidence, or a few lying workers could deny the rest any help.
 
-        If the series `is_compacted`, each unchoked worker may take a whole model before it hears of
-        the others' pieces, and each relay chooses its own. So the quota is then one less.
+        If the series `is_compacted`, the quota is one less. Each unchoked worker may then download
+        a whole model before it hears of the others' pieces, and each relay unchokes its own
+        workers.
         """
         if (known := self._workers.get(worker)) is None:
             return []
@@ -314,20 +335,21 @@ class Tracker(Generic[W]):
                 other.unchoked_version = 0
         extra = _LEAST_UNCHOKED * math.ceil(now_s - self._round.began_s) if is_repeated else 0
         if self._round.admit(worker, self._host_of(worker), extra - is_compacted):
-            # One that lacks a version needs the later ones too.
+            # A worker that lacks a version needs the later versions too.
             known.unchoked_version = max(known.unchoked_version, version, self._newest_version)
-        elif is_repeated:  # The others that stalled may not need what it does, and pass none on.
+        elif is_repeated:
+            # List only unchoked workers, since the others may not want these items or pass them on.
             return self._sample(filter(self._round.stalled.get, self._round.stalled), worker)
         return self._sample(self._round.stalled, worker) or self._sample(self._workers, worker)
 
     def rescue(
         self, worker: W, series: Series, items: int, now_s: float, *, is_bootstrapping: bool
     ) -> None:
-        """For a stalled worker that needs these items, which the relay holds.
+        """Counts a worker's stall for items that the relay holds, and rescues it after a few.
 
-        Others can use up the quota of `help`, and have its workers choked, merely by saying that
-        they have stalled. Nothing that they say counts here. One that has just been rescued is not
-        made to wait again, or it would soon be too far behind.
+        Other workers can use up the quota of `help`, and get its workers choked, merely by claiming
+        to have stalled. Their reports have no effect here. A worker that has just been rescued is
+        rescued again without a wait, or it would soon be too far behind.
         """
         if (known := self._workers.get(worker)) is None:
             return
@@ -344,10 +366,11 @@ class Tracker(Generic[W]):
             wait.began_s = -math.inf
 
     def make_up(self, worker: W, series: Series, needed: int, held: int, now_s: float) -> None:
-        """For a worker that is late with a delta. Nothing that another worker says counts here.
+        """Shows a worker that is late with a delta the items that it has lacked for `_SPREAD_S`.
 
-        It may be the link that is late, and then the mesh is doing well. So the worker is shown
-        only what has had time to spread, and only once that can't hold up the seeding of the rest.
+        The link may be the cause of the delay, while the mesh is healthy. So the worker is shown
+        only items that have had time to spread, and only once the relay holds all that it needs, so
+        that seeding is not delayed. Other workers' reports have no effect here.
         """
         if (known := self._workers.get(worker)) is None or not needed & held:
             return
@@ -358,19 +381,20 @@ class Tracker(Generic[W]):
                 known.seeded[series] |= before & needed
 
     def _host_of(self, worker: W) -> Hashable:
-        """If all come from one address, as behind a proxy, only connections tell them apart."""
+        """Returns the worker's host, or its connection if all share one host, as behind a proxy."""
         return self._workers[worker].host if len(self._hosts) > 1 else worker
 
     def _may_seed(self, worker: W) -> bool:
         return worker in self._workers and worker not in self._unreachable
 
     def _one_of_each_host(self, among: Iterable[W]) -> list[W]:
-        """Returns workers that can be seeds, in random order."""
+        """Returns one worker of each host that can be a seed, in random order."""
         known = list(filter(self._may_seed, among))
         return list({self._host_of(it): it for it in self._rng.sample(known, len(known))}.values())
 
     def _sample(self, among: Iterable[W], but: W) -> list[str]:
-        """Unreachable workers fill up a short list, since some may only not have been tried."""
+        """Returns the addresses of random peers for the worker `but`. Unreachable workers fill up a
+        short list, since some may count as unreachable only because no peer has tried them."""
         others = [it for it in among if it != but and it in self._workers]
         listed = self._across_hosts(it for it in others if it not in self._unreachable)
         if self._unreachable and len(listed) < _LISTED_PEERS:
@@ -378,7 +402,7 @@ class Tracker(Generic[W]):
         return listed[:_LISTED_PEERS]
 
     def _across_hosts(self, workers: Iterable[W]) -> list[str]:
-        """Returns the addresses of some of these, from as many hosts as there are."""
+        """Returns the addresses of some of these workers, from as many hosts as possible."""
         by_host: dict[Hashable, list[str]] = {}
         for other in workers:
             by_host.setdefault(self._host_of(other), []).append(self._workers[other].address)

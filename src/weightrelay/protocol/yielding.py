@@ -1,13 +1,15 @@
-"""Whether a relay's NIC is too slow for it to take a share of the link.
+"""This module decides whether a relay's NIC is too slow for it to take a share of the link.
 
-What a relay downloads and can't pass on has to cross again. Its sibling can't tell it so in time,
-since that sees the same late replies from either end. So a relay counts the bytes that it has sent.
-One that *yields* owns nothing. If it is slow it also takes back its requests, and tells the others
-to count on nothing that it holds. It still seeds what they give it, and that shows when its NIC has
-recovered, at no cost to the link.
+Pieces that a relay downloads and can't pass on have to cross the link again. The relay's sibling
+can't detect the fault in time, because replies are equally late whichever end is slow. So each
+relay counts the bytes that it has sent itself.
+
+A relay that *yields* owns no items. If its NIC is slow, it also cancels its requests, and tells the
+other relays not to count on anything that it holds. It still seeds the pieces that they give it,
+which shows when its NIC has recovered, at no cost to the link.
 
 A relay that runs only in short bursts yields too. Its kernel would go on downloading, and its
-pauses may be too short for it to be taken for frozen.
+pauses may be too short for its sibling to count it as frozen.
 """
 
 import math
@@ -20,12 +22,14 @@ from weightrelay.protocol.timing import TIMING
 
 # A NIC is not slow if it sends at this share of the rate at which the relay was downloading.
 _ENOUGH_SHARE = 0.75
-# But in a long transfer it is, if it is busy nearly all the time and still sends fewer than these
-# copies of what crosses. Two are for the seeds alone. It has recovered once it does clearly better.
+# In a long transfer a NIC is also slow if it is busy nearly all the time, and still sends fewer
+# than this many copies of what the relay downloads. The seeds alone need two copies. The NIC has
+# recovered once its rate is higher by this gain.
 _LEAST_COPIES, _BUSY_SHARE, _RECOVERY_GAIN = 1.75, 0.8, 1.25
-_STARVED_SHARE = 0.5  # of the link's rate
+_STARVED_SHARE = 0.5  # A relay is starved if it receives less than this share of the link's rate.
 _KEPT_S = TIMING.stall_s - TIMING.deadline_s
-_RATES_KEPT = 4  # A slow NIC holds up requests, and so soon slows the downloads too.
+# Several rates are kept, because a slow NIC delays requests and so soon slows the downloads too.
+_RATES_KEPT = 4
 _PAUSES_IN_A_ROW = 2
 _SECOND_TICKS, _WINDOW_TICKS = round(1 / TIMING.tick_s), round(TIMING.stall_s / TIMING.tick_s)
 _BACKLOG_TICKS = 3 * _SECOND_TICKS
@@ -33,20 +37,27 @@ _BACKLOG_TICKS = 3 * _SECOND_TICKS
 
 class Yielding:
     def __init__(self) -> None:
-        # While it is slow: what it has failed to send. Doing that in a second shows recovery.
+        # While the NIC is slow, this is the amount that it failed to send. Sending as much in one
+        # second shows that it has recovered.
         self._failed_bytes = math.inf
         self._ticked_at_s, self._pauses = math.inf, 0  # how many ticks in a row have been late
-        self._judged_from_s = -math.inf  # A pause, and not its NIC, explains what crossed before.
-        # It keeps freezing if it does so again before it has run for `stall_s`, and until it has.
+        # Downloads before this time are ignored, as a pause and not the NIC explains their delay.
+        self._judged_from_s = -math.inf
+        # The relay keeps freezing if it freezes again within `stall_s` of waking. That state ends
+        # once it has run for `stall_s` without a freeze.
         self._steady_at_s, self._keeps_freezing = -math.inf, False
-        self._link_bytes_per_s = deque([0.0], maxlen=_RATES_KEPT)  # at the last few versions
-        self._quick_at_s = -math.inf  # when it last sent enough, which clears what had crossed
-        self._crossed = deque[tuple[float, Item, int]]()  # in the last `_KEPT_S`
-        self._was_busy = deque([False], maxlen=round(_KEPT_S / TIMING.tick_s))  # at those ticks
-        self._backlog_ticks = 0  # in a row
+        # These are the link's rates at the beginning of the last few versions.
+        self._link_bytes_per_s = deque([0.0], maxlen=_RATES_KEPT)
+        # This is when the NIC last sent fast enough. Earlier downloads no longer count against it.
+        self._quick_at_s = -math.inf
+        self._crossed = deque[tuple[float, Item, int]]()  # the downloads of the last `_KEPT_S`
+        # For each tick of the last `_KEPT_S`, this says whether copies were waiting to be sent.
+        self._was_busy = deque([False], maxlen=round(_KEPT_S / TIMING.tick_s))
+        self._backlog_ticks = 0  # consecutive ticks with a backlog
         self._was_hungry = deque[bool](maxlen=_WINDOW_TICKS)
         self._received_bytes = deque[int](maxlen=_WINDOW_TICKS + 1)
-        self._sent_bytes = deque([0], maxlen=_WINDOW_TICKS + 1)  # in all, by each of its ticks
+        # the running total at each recent tick
+        self._sent_bytes = deque([0], maxlen=_WINDOW_TICKS + 1)
 
     @property
     def is_on(self) -> bool:
@@ -62,12 +73,12 @@ class Yielding:
         self._crossed.clear()
 
     def note_hunger(self, is_hungry: bool, received_bytes: int, link_bytes_per_s: float) -> None:
-        """Ends the yielding if the sibling is the slower of the two, since this relay would then
-        never get enough pieces to show a recovery.
+        """Stops yielding if the sibling is the slower of the two relays.
 
-        The relay is hungry at a tick if a sibling owes it pieces and it has nothing to send. A
-        sibling that owes nothing is waiting for the link, which may have slowed down since this
-        relay last measured it."""
+        This relay would otherwise never get enough pieces to show a recovery. It is *hungry* at a
+        tick if a sibling owes it pieces and it has nothing to send. A sibling that owes nothing is
+        waiting for the link, which may have slowed down since this relay last measured it.
+        """
         hungry, received = self._was_hungry, self._received_bytes
         hungry.append(is_hungry and self.is_slow)
         received.append(received_bytes)
@@ -81,7 +92,7 @@ class Yielding:
             self._link_bytes_per_s.append(link_bytes_per_s)
 
     def crossed(self, piece: Item, size_bytes: int, now_s: float) -> None:
-        """A piece of a new delta, which the other relays and two workers will ask for."""
+        """Records a downloaded piece of a new delta, which the siblings and two seeds will want."""
         self._crossed.append((now_s, piece, size_bytes))
 
     def tick(
@@ -93,10 +104,12 @@ class Yielding:
         *,
         has_backlog: bool = False,
     ) -> None:
-        """A piece that needs seconds on the link doesn't count: a sound NIC may need as long."""
+        """Updates the verdict on this relay's pauses and its NIC. A piece that needs seconds on the
+        link is ignored, because a healthy NIC may need as long to send it."""
         gap_s, self._ticked_at_s = now_s - self._ticked_at_s, now_s
         self._pauses = self._pauses + 1 if gap_s > TIMING.deadline_s else 0
-        if gap_s > TIMING.link_deadline_s:  # Another may have taken over what it now reads.
+        # A sibling may have taken over the pieces that this relay now reads.
+        if gap_s > TIMING.link_deadline_s:
             self._keeps_freezing = now_s - gap_s < self._steady_at_s
             self._judged_from_s = self._steady_at_s = now_s + TIMING.stall_s
         elif self._pauses:
@@ -105,7 +118,8 @@ class Yielding:
         sent, crossed = self._sent_bytes, self._crossed
         sent.append(sent_bytes)
         self._was_busy.append(bool(crossed and copies_due(crossed[-1][1])))
-        is_behind = False  # No other relay has a piece that is this old.
+        # This becomes True if an expiring piece has still not reached any other relay.
+        is_behind = False
         while crossed and crossed[0][0] < now_s - _KEPT_S:
             at_s, piece, size_bytes = crossed.popleft()
             counts = self._judged_from_s < at_s and size_bytes < 2 * link_bytes_per_s
@@ -122,11 +136,12 @@ class Yielding:
         enough_bytes = _ENOUGH_SHARE * max(self._link_bytes_per_s)
         is_held_up = has_backlog and self._judged_from_s < now_s and self._quick_at_s < now_s - 1
         self._backlog_ticks = self._backlog_ticks + 1 if is_held_up else 0
-        if self._backlog_ticks >= _BACKLOG_TICKS:  # Its requests queue too, so little has crossed.
+        # The relay's requests queue behind the backlog too, so it has downloaded little.
+        if self._backlog_ticks >= _BACKLOG_TICKS:
             bytes_per_s = min(link_bytes_per_s, max(self._link_bytes_per_s))
             owed_bytes = max(owed_bytes, int(_STARVED_SHARE * bytes_per_s * TIMING.stall_s))
         if self.is_slow:
-            # After a loss, TCP acknowledges many seconds' bytes at once.
+            # A backlog rules out a recovery: after a loss, TCP acknowledges many seconds at once.
             if last_second_bytes >= self._failed_bytes and not has_backlog:
                 self.end()
         elif last_second_bytes >= enough_bytes:
@@ -142,6 +157,6 @@ class Yielding:
             self._failed_bytes = min(due_bytes, self._better_bytes_per_s())
 
     def _better_bytes_per_s(self) -> float:
-        """Than in any second of the last few."""
+        """Returns a rate that is clearly higher than that of any of the last few seconds."""
         sent = list(self._sent_bytes)[-3 * _SECOND_TICKS - 1 :]
         return _RECOVERY_GAIN * max(map(sub, sent[_SECOND_TICKS:], sent), default=0) + 1
