@@ -1,1 +1,1 @@
-"""The store: keeps pieces safe, answers for the log, compacts keyframes and repairs lost copies."""
+"""A store keeps pieces durable, signs reads of the log, compacts keyframes and repairs copies."""

@@ -1,4 +1,7 @@
-"""The bucket, for the event loop. It has threads of its own, so nothing else waits if it hangs."""
+"""This module lets the event loop use the S3 bucket.
+
+The bucket has its own thread pool, so a bucket that hangs blocks nothing else.
+"""
 
 import asyncio
 import contextlib
@@ -20,9 +23,11 @@ from weightrelay.storage.cache import PieceCache
 
 T = TypeVar("T")
 
-BUCKET_WIDTH = 32  # items that one job works on at once
-_IN_FLIGHT_BYTES = 6 * MAX_SPAN_BYTES  # each way
-_PROBE_PAUSE_S = 1.0  # So a fault that the probe doesn't meet is shown too, and costs few requests.
+BUCKET_WIDTH = 32  # One job works on this many items at once.
+_IN_FLIGHT_BYTES = 6 * MAX_SPAN_BYTES  # Reads and writes each have this limit.
+# The pause before a probe keeps a fault visible in the status even if the probe doesn't meet that
+# fault, and it limits the number of requests.
+_PROBE_PAUSE_S = 1.0
 
 
 class AsyncBucket:
@@ -32,11 +37,11 @@ class AsyncBucket:
         self.pool = ThreadPoolExecutor(2 * BUCKET_WIDTH, "bucket")
         self.writing = _AdaptiveByteSemaphore(bucket.timeout_s)
         self.reading = _AdaptiveByteSemaphore(bucket.timeout_s)
-        self.trouble: str | None = None  # the last failure, until a probe has passed
+        self.trouble: str | None = None  # the last failure, until a probe succeeds
         self._changes = Notifier()
 
     async def ask(self, work: Callable[..., T], *args: object) -> T:
-        """`work` uses `objects`, `blobs` or `marks`."""
+        """Runs `work`, which uses `objects`, `blobs` or `marks`, on the bucket's threads."""
         try:
             return await in_thread(self.pool, work, *args)
         except (Unavailable, Forbidden) as error:
@@ -45,7 +50,8 @@ class AsyncBucket:
             raise
 
     async def end_trouble(self) -> None:
-        """Only a probe does: a server that is starting, or full, answers reads but no upload."""
+        """Waits for a failure, and then clears `trouble` once a probe succeeds. Other requests
+        don't clear it, because a server that is starting or is full answers reads but no upload."""
         await self._changes.until(lambda: self.trouble)
         await asyncio.sleep(_PROBE_PAUSE_S)
         await self.ask(self.objects.probe)
@@ -58,15 +64,16 @@ async def fetch_from_bucket(
     try:
         async with bucket.reading.claim(size_bytes):
             await cache.accept(item, await bucket.ask(bucket.blobs.read, item))
-    except Corrupt as error:  # Intact in itself, but not what belongs under this name.
+    except Corrupt as error:  # The object is intact, but is not the item that its name says.
         bucket.blobs.discard(item)
         raise Missing(f"the bucket has no good {item}: {error}") from None
 
 
 class _AdaptiveByteSemaphore:
-    """Bounds the bytes in flight to what the bucket takes in good time.
+    """Adapts the limit on bytes in flight to what the bucket can handle well within its timeout.
 
-    Otherwise a slow one would share itself among so many requests that all of them timed out.
+    Without this backpressure, a slow bucket would divide its bandwidth among so many requests that
+    all of them timed out.
     """
 
     def __init__(self, timeout_s: float) -> None:

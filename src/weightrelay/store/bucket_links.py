@@ -1,7 +1,8 @@
-"""The bucket's copy of the log's links, which outlives etcd and every store's disk.
+"""This module copies the log's links to the bucket, so that they outlive etcd and every disk.
 
-Each store writes its own object for a segment, `links/SEGMENT/STORE`, so that one that lags can't
-overwrite what another has added. Links prove themselves by their hashes, so they are not signed.
+Each store writes its own object for a segment, `links/SEGMENT/STORE`, so that a store that lags
+can't overwrite what another store has added. Links are verified by their hashes, so they are not
+signed.
 """
 
 import contextlib
@@ -21,9 +22,9 @@ class BucketLinks:
         return await self._bucket.ask(self._read, segment)
 
     async def upload(self, segments: set[int]) -> None:
-        """Brings this store's objects up to date, and takes each from `segments` when it is."""
+        """Uploads this store's copy of each segment, and removes it from `segments` when done."""
         for segment in sorted(segments, reverse=True):
-            segments.remove(segment)  # It is added again if it changes during the upload.
+            segments.remove(segment)  # A segment that changes during the upload is added again.
             try:
                 await self._bucket.ask(self._upload, segment)
             except BaseException:

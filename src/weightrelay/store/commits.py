@@ -1,7 +1,8 @@
-"""Which attempt was committed under a number, for those who can't follow the manifests back to it.
+"""This module finds the attempt that was committed as a version, without a chain of manifests.
 
-etcd has a history of commits. But a restore may have followed its loss, or a time in which it had
-gone back. So for the versions before a restore, the stores' own records have to tell.
+etcd has a history of commits. But a restore may have followed the loss of that history, or a period
+in which the log had gone backwards. So for versions before the last restore, the answer comes from
+the stores' own records.
 """
 
 import contextlib
@@ -44,8 +45,13 @@ class Commits:
         raise Missing(f"the commit of version {version} is not on record")
 
     async def _by_own_records(self, version: int) -> Entry | None:
-        """A publisher gives its account of a version, and builds on it, only once it is confirmed.
-        A restore's copy, which changes nothing, may rest on an attempt that never was."""
+        """Finds a version's commit from this store's records, or returns None.
+
+        A publisher sends a version's `Publication`, and codes a delta against the version, only
+        once the version is confirmed. So either is proof of the commit. A delta that changes
+        nothing is no proof, because it may be a restore's copy of an attempt that was never
+        confirmed.
+        """
         account = self._history.account_of(version)
         async for manifest in self._manifests_of(version):
             if account and manifest.hash == account.hash:
@@ -56,8 +62,8 @@ class Commits:
         return None
 
     async def _manifests_of(self, version: int) -> AsyncIterator[Manifest]:
-        """Of the attempts at this number that are held here, the latest first. Those that may be
-        another branch's commits are left out."""
+        """Yields this store's manifests for a version, the latest attempt first. It leaves out any
+        attempt that may be a commit of another branch."""
         rivals = [it for it in self._reader.seen.set_aside if it.first <= version]
         for durable in self._durables:
             blobs = durable.blobs

@@ -1,8 +1,9 @@
-"""Keeps the head's chain short, by making a keyframe of it every so often.
+"""This module keeps the head's chain short, by periodically compacting it into a new keyframe.
 
-The stores share that work. Each begins with its own part of the model and goes on round it, copying
-the pieces that another has made by then. A copy is proved like a piece that was made here, and
-whatever no store offers is made here, so no store depends on another. See journal/packs.md.
+The stores share the work. Each store begins with its own part of the model, and then goes through
+the rest, copying the pieces that another store has made by then. A copied piece is verified like a
+piece that was made locally. A store makes any piece that no other store offers, so no store depends
+on another. See journal/packs.md.
 """
 
 import asyncio
@@ -44,8 +45,8 @@ from weightrelay.transfer.fetcher import Fetcher
 
 
 async def copy_compacted(fetcher: Fetcher[Any], scheduler: Scheduler, name: PieceName) -> bool:
-    """Fetches a piece that another store offers. Returns False as soon as none does, which includes
-    a store that has fallen silent or has sent a wrong piece."""
+    """Fetches a piece that another store offers. Returns False as soon as no store offers it, which
+    includes a store that has fallen silent or has sent a wrong piece."""
 
     async def fetch() -> bool:
         with contextlib.suppress(Missing, Unavailable):
@@ -83,7 +84,8 @@ class Compactions:
         self._compacting = SingleFlight[Entry, None]()
 
     async def compact(self, state: LogState) -> None:
-        """Names a version in the log, makes its keyframe, has two stores hold it, records it."""
+        """Runs a compaction if one is due. It names a version in the log, makes the keyframe, waits
+        until two stores hold the keyframe, and then records it in the log."""
         every = self._settings.keyframe_every
         if expire_ended_chains(state, every) != state:
             await self._log.change(partial(expire_ended_chains, every=every))
@@ -91,7 +93,7 @@ class Compactions:
         if state.head and version and not await self._would_crowd_out_deltas(state, version):
             head, epoch = await named_manifest(self._cache, state.head), state.epoch
             entry = (await manifests_after(self._cache, version - 1, head))[0].entry
-            # A restore may have left that version out of the chain.
+            # The epoch must be unchanged, since a restore may drop that version from the chain.
             await self._log.change(
                 lambda now: begin_compaction(now, every, entry) if now.epoch == epoch else now
             )
@@ -100,8 +102,11 @@ class Compactions:
             await self._compacting.join(state.compacting, partial(self._make_keyframe, state))
 
     async def _would_crowd_out_deltas(self, state: LogState, version: int) -> bool:
-        """An early keyframe releases nothing for `keyframe_every` versions. So it may be a third
-        only on disks that then have room for as many deltas, however large those turn out."""
+        """Says whether compacting `version` early could leave the stores no room for deltas.
+
+        An early keyframe releases nothing for `keyframe_every` versions. So it may become a third
+        keyframe only if the disks then still have room for that many deltas, however large.
+        """
         assert state.head is not None
         newest, every = state.keyframes[-1], self._settings.keyframe_every
         is_regular = version >= state.version_after(newest.version, every)
@@ -128,7 +133,8 @@ class Compactions:
         missing.sort(key=lambda name: name.index < first)
         own_count = sum(first <= name.index < stop for name in missing)
         try:
-            # Threads that ran ahead would make the very pieces that the next store has in hand.
+            # Finish this store's own part first. Threads that ran ahead would make the very pieces
+            # that the next store is working on.
             for names in missing[:own_count], missing[own_count:]:
                 await map_bounded(names, self._cache.obtain, width=COMPACTION_THREADS)
         finally:
@@ -140,13 +146,17 @@ class Compactions:
             wish = Replicate(state.head.attempt, keyframe, frees_others=True)
             try:
                 await self._stores.replicate(wish)
-            except NoSpace as error:  # This store had the room, and must not be taken to lack it.
+            except NoSpace as error:
+                # NoSpace would tell the caller that this store lacks the room.
                 raise Unavailable(f"the new keyframe has no second copy: {error}") from None
             await self._log.change(lambda latest: record_keyframe(latest, keyframe, every))
             logger.info("compacted a keyframe", extra={"version": keyframe.version})
 
     async def finish(self) -> None:
-        """Waits for it as long as it gains. Raises NoSpace if it can't be finished at all."""
+        """Waits for the current compaction, for as long as it makes progress.
+
+        Raises Unavailable if the compaction stalls, and NoSpace if it can't be finished at all.
+        """
         state = await self._reader.read()
         if (entry := state.compacting) is None:
             return
@@ -158,7 +168,9 @@ class Compactions:
             fewest = math.inf
             while not making.done():
                 missing = len(await in_thread(None, self._blobs.missing_pieces, step))
-                if missing >= fewest and missing:  # With none, it watches the second store.
+                # With no piece missing, the task is waiting for the second store, and checks that
+                # store's progress itself.
+                if missing >= fewest and missing:
                     raise Unavailable(f"the compaction of version {entry.version} stands still")
                 fewest = missing
                 await asyncio.wait([making], timeout=self._settings.publish_timeout_s)
@@ -168,15 +180,18 @@ class Compactions:
                 raise NoSpace(f"version {entry.version} can't be compacted: {error}") from None
 
     async def give_up(self) -> None:
-        """Only if that frees room here, or a rollback is to have what room there is. Otherwise it
-        stays first in line: the next delta would take any new room, and the chain only grows."""
+        """Abandons the compaction if that frees room on this disk, or if a rollback needs room.
+
+        Otherwise the compaction keeps its priority. The next delta would take any room that was
+        freed, and the chain only grows.
+        """
         state = await self._reader.read()
         has_room = state.compacting and state.compacting.attempt in self._blobs.reservations
         if has_room or state.is_rolling_back or state.is_older_chain_pinned:
             await self._log.change(supersede_compaction)
 
     def shortfall_bytes(self, state: LogState) -> int:
-        """What this disk lacks for the next compaction, even if the older chain is released."""
+        """Returns the space that the next compaction would lack even without the older chain."""
         if not state.keyframes:
             return 0
         attempt = state.compacting.attempt if state.compacting else None
@@ -186,7 +201,8 @@ class Compactions:
         return max(short_bytes - older_chain_bytes(state), 0)
 
     async def _make_room_to_compact(self, state: LogState, size_bytes: int) -> None:
-        """The compaction would release the older chain anyway, so that may as well go first."""
+        """Releases the older chain if the stores have no room for the new keyframe. The compaction
+        would release that chain anyway when it finished."""
         every = self._settings.keyframe_every
         if kept := first_after_release(state, every):
             try:

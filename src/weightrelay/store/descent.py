@@ -1,8 +1,9 @@
-"""Keeps a store on its own branch of the log, and keeps the log's links for good.
+"""This module keeps a store on its own branch of the log, and keeps the log's links for ever.
 
-`protocol/ancestry.py` has the rule. A store fetches the links that it missed from etcd, which has
-the last 10,000, or else from another store or the bucket. In the background it also copies every
-older link that it lacks, so that the links survive the replacement of one store after another.
+`protocol/ancestry.py` defines the links and the rule, and a *mark* is a store's high-water mark. A
+store fetches the links that it missed from etcd, which has the last 10,000, or else from another
+store or the bucket. In the background it also copies every older link that it lacks, so that the
+links survive even if the stores are replaced one after another.
 """
 
 import asyncio
@@ -27,7 +28,7 @@ from weightrelay.storage.descent import is_in_a_chain
 from weightrelay.storage.stores import Stores
 
 _KEEP_EVERY_S = 5.0
-_CHECK_ALL_EVERY_S = 3600.0  # That finds the files of links that have rotted.
+_CHECK_ALL_EVERY_S = 3600.0  # A full check finds the files of links that have become corrupt.
 
 
 class Descent:
@@ -46,24 +47,26 @@ class Descent:
             self._has_old_commit,
             self._files,
         )
-        # This store's own versions, for as long as it refuses the log as another branch.
+        # While this store refuses the log as a fork, this holds the store's mark and the versions
+        # of its own branch.
         self._refused_for: tuple[LogState, tuple[Branch, ...]] | None = None
-        self._complete_from: Link | None = None  # It has this link, and all before it.
+        self._complete_from: Link | None = None  # The store has this link, and all before it.
         self._checked_all_at_s = -math.inf
         self.changed_segments: set[int] = set()  # The bucket's copy of these may be out of date.
 
     @property
     def set_aside(self) -> list[Branch]:
-        """What the log has set aside, and this store's own branch while it refuses the log."""
+        """Returns the log's branches, and this store's own branch while it refuses the log."""
         seen, refused = self._high_water.seen, self._refused_for
         own = refused[1] if refused and refused[0] is seen else ()
         return list(dict.fromkeys([*seen.set_aside, *own]))
 
     async def check(self, state: LogState, before: LogState) -> bool:
-        """Raises unless a read of the log descends from the mark as it was `before` that read, and
-        from the mark as it is now. The caller must move the mark before it awaits anything else.
+        """Raises an error unless `state`, a read of the log, descends from this store's mark.
 
-        Returns whether it descends from `before` only by an operator's merge.
+        The read must descend both from the mark as it was `before` the read, and from the mark as
+        it is now. So the caller must advance the mark before it awaits anything else. The method
+        returns True if the read descends from `before` only through an operator's merge.
         """
         mark = before
         try:
@@ -91,14 +94,14 @@ class Descent:
             ) from None
 
     async def shares_the_branch(self, mark: LogState) -> bool:
-        """Says whether another store's mark is before or after this store's, on one branch."""
+        """Says whether another store's mark is an ancestor or a descendant of this store's."""
         try:
             return not await self._ancestors.check(self._high_water.seen, mark)
         except BadLog as error:
             return not isinstance(error, OtherLog)
 
     async def adopt(self, other: LogState) -> None:
-        """Moves the mark on to another store's, if that is further along the same branch."""
+        """Advances this store's mark to another store's, if that is later on the same branch."""
         while other.is_after(mark := self._high_water.seen):
             if not await self._ancestors.descends(other, mark):
                 return
@@ -110,10 +113,10 @@ class Descent:
         return await self._ancestors.descends(state, mark)
 
     async def _has_old_commit(self, state: LogState, entry: Entry) -> bool:
-        """Looks in etcd's history, and then in the manifests.
+        """Says whether `entry` is a commit of `state`, by etcd's history or else by the manifests.
 
-        The history tells of a state only if it has that state's head too. A restore leaves it as
-        it was, so before the last one it may be another branch's.
+        The history is evidence about a state only if it contains that state's head too. A restore
+        doesn't rewrite the history, so the entries before the last restore may be another branch's.
         """
         return (
             state.restored <= entry.version <= state.version

@@ -1,8 +1,9 @@
-"""What a store's word for a version rests on: its own disk, or the bucket that all stores share.
+"""This module gives a store's disk and the shared bucket one interface, `DurableStore`.
 
-With a bucket a store has both durable stores, and vouches for a version once it is in both, as the
-bucket may be one machine. Pieces still come to the disk from the trainer and go from it to the
-relays, so only the commit waits for the bucket. See docs/bucket.md.
+A store *vouches* for a version when it tells the publisher that it holds the version durably. If
+the cluster has a bucket, the version must be both on the disk and in the bucket, because the bucket
+may be a single machine. Pieces still pass through the disk from the trainer to the relays, so only
+the commit waits for the bucket. A *mark* is a high-water mark of the log. See docs/bucket.md.
 """
 
 import asyncio
@@ -51,22 +52,22 @@ _RENEW_S = 1.0
 class DurableStore(ABC):
     def __init__(self, blobs: BlobStore, pool: Executor | None, width: int) -> None:
         self.blobs = blobs
-        self.pool = pool  # the threads that may wait for it
-        self.width = width  # items that one job works on at once
-        # It holds every version from the one to the other, as far as the last repair could tell.
+        self.pool = pool  # the threads that may block on this storage
+        self.width = width  # how many items one job works on at once
+        # The last repair found every version from `oldest_version` to `whole_version` complete.
         self.oldest_version = self.whole_version = 0
-        self.whole_keeps: set[Chain] = set()  # likewise
+        self.whole_keeps: set[Chain] = set()  # It also found these keeps complete.
 
     @abstractmethod
     async def read_log(self) -> LogState:
-        """Refuses a log that has gone backwards. On return, the durable store remembers what was
-        read."""
+        """Reads the log, and saves the read in this storage's high-water mark. Raises BadLog if the
+        log has gone backwards."""
 
     @abstractmethod
     async def missing(self, steps: Sequence[Step]) -> list[Item]: ...
 
     def was_whole(self, step: Step) -> bool:
-        """Whether a look that takes long has lately found nothing of this step missing."""
+        """Says whether a recent listing, which is slow to repeat, found this step complete."""
         return False
 
     @abstractmethod
@@ -74,11 +75,11 @@ class DurableStore(ABC):
 
     @abstractmethod
     async def sync(self, steps: Sequence[Step]) -> None:
-        """After this, what it holds of them survives a power cut."""
+        """Makes the stored items of these steps survive a power cut."""
 
     @abstractmethod
     async def collect(self, state: LogState, spared: range) -> None:
-        """Deletes what `state` shows to be garbage, but for the `spared` versions."""
+        """Deletes what `state` shows to be garbage, except for the `spared` versions."""
 
 
 class DurableDisk(DurableStore):
@@ -95,7 +96,7 @@ class DurableDisk(DurableStore):
         return await in_thread(None, lambda: [it for step in steps for it in missing_items(step)])
 
     async def fill(self, items: list[Item]) -> None:
-        """Awaits many pieces at once, so that the other stores send them in packs."""
+        """Fetches the items. It awaits many at once, so that other stores send them in packs."""
         room = ByteSemaphore(_REFILL_BYTES)
 
         async def obtain(item: Item) -> None:
@@ -136,11 +137,16 @@ class DurableBucket(DurableStore):
         self._log, self._keys = log, keys
         self._proving = SingleFlight[BucketObject, None]()
         self._marking = SingleFlight[bytes, None]()  # by the encoded state
-        self._thinned: set[Attempt] = set()  # those of keeps that have no compacted keyframe left
-        self._is_own = False  # as far as is known
-        self._refusal: str | None = None  # if it has been found to be another cluster's
-        self._has_agreed = False  # with the log, since this store started and caught up
-        self._doubt: str | None = None  # if it has had a mark since that the log falls short of
+        # These attempts belong to keeps, and their needless compacted keyframes have been deleted.
+        self._thinned: set[Attempt] = set()
+        self._is_own = False  # This becomes True once the bucket is known to be this log's.
+        # This holds the error if the bucket has been found to belong to another cluster.
+        self._refusal: str | None = None
+        # The bucket's mark has agreed with the log since this store started and caught up.
+        self._has_agreed = False
+        # This holds the error if the bucket has a mark that the log is behind, or doesn't descend
+        # from.
+        self._doubt: str | None = None
 
     def status(self) -> dict[str, object]:
         return {
@@ -152,11 +158,13 @@ class DurableBucket(DurableStore):
 
     @property
     def is_of_this_log(self) -> bool:
-        """Until that is known, nothing but a restore's mark is written to the bucket."""
+        """Says whether the bucket is known to belong to this log. Until it is, nothing but a
+        restore's mark is written to the bucket."""
         return self._is_own and not self._doubt
 
     def _has_old_mark(self) -> bool:
-        """Once its key is retired, it tells `restore` nothing of the keeps, or of a hold."""
+        """Says whether the bucket's mark is signed with an old key. Once that key is retired,
+        `restore` can no longer learn the keeps or a hold from the mark."""
         seal = self._bucket.marks.seal
         return seal is not None and not self._keys.is_up_to_date(*seal)
 
@@ -197,7 +205,7 @@ class DurableBucket(DurableStore):
             raise BadLog(self._doubt)
         self._is_own, self._refusal, self._doubt = True, None, None
         self._has_agreed = self._reader.has_caught_up
-        # Until it has caught up, it can't tell that this log is not one that has gone back.
+        # A store writes no mark until it has caught up, since the log may have gone backwards.
         is_news = state.is_after(mark) or state.prepared != mark.prepared
         if self._high_water.caught_up and (is_news or self._has_old_mark()):
             add = partial(self._bucket.ask, self._bucket.marks.add, state)
@@ -209,9 +217,12 @@ class DurableBucket(DurableStore):
         await self._bucket.ask(self._bucket.marks.add_epoch, epoch, origin)
 
     async def _read_past(self, mark: LogState, highest_version: int) -> LogState:
-        """Any mark that the log falls short of stops publishing. It stops this store's reads for
-        workers only if it is signed, or if the store may have started on an old disk. Stores that
-        have run on remember what was served, and need no stranger's word for it."""
+        """Reads the log, and raises BadLog if the log is behind the bucket's `mark`.
+
+        Any such mark stops publishing. It stops this store's reads for workers only if the mark is
+        signed, or if the store may have started on an old disk. Stores that have kept running
+        remember what was served, so they need not trust a mark that anyone could have written.
+        """
         if not self._has_agreed:
             self._high_water.note_bucket_mark(mark, highest_version)
             return await self._reader.read()
@@ -230,12 +241,13 @@ class DurableBucket(DurableStore):
         return state
 
     async def _read_mark(self) -> LogState:
-        """How far any store has seen the log go."""
+        """Returns the bucket's mark, the latest state of the log that any store has seen."""
         mark = await self._bucket.ask(self._bucket.marks.newest, self._high_water.seen)
         return self._unless_foreign(mark) or LogState(self._high_water.seen.cluster)
 
-    # By its numbers alone, another log of the same name passes for this one's past, or for a future
-    # that this one has lost. One of the two would then have all its versions deleted as garbage.
+    # The next methods detect a bucket that belongs to another log of the same name. By its numbers
+    # alone, that log would look like this log's past, or like commits that this log has lost. One
+    # of the two logs would then have all its versions deleted as garbage.
 
     async def _read_owner(self) -> LogState | None:
         return self._unless_foreign(await self._bucket.ask(self._bucket.marks.owner))
@@ -246,7 +258,8 @@ class DurableBucket(DurableStore):
         return mark
 
     async def _is_past_of(self, mark: LogState, state: LogState) -> bool:
-        """A mark from before logs had an origin must name a commit that this log has too."""
+        """Says whether the bucket's `mark` is of the same log as `state`. A mark from before logs
+        had an origin must name a commit that this log has too."""
         if mark.origin:
             return mark.origin == state.origin
         if mark.head is None or mark.named & state.named:
@@ -254,7 +267,8 @@ class DurableBucket(DurableStore):
         return await self._log.committed(mark.version) == mark.head
 
     async def _check_may_restore(self) -> LogState | None:
-        """A restore's mark would hide the other cluster's. Returns the owner's mark."""
+        """Returns the mark of the bucket's owner. Raises BadLog if the owner is another cluster,
+        whose mark a restore's mark would hide."""
         owner = await self._read_owner()
         if owner and self._refusal:
             raise BadLog(self._refusal)
@@ -266,7 +280,7 @@ class DurableBucket(DurableStore):
         return error
 
     async def missing(self, steps: Sequence[Step]) -> list[Item]:
-        """An object counts only once this store has read it back intact."""
+        """Returns the items that this store has not yet read back intact from the bucket."""
         lacking: dict[Step, list[Item]] = {}
 
         async def look(step: Step) -> None:
@@ -288,7 +302,8 @@ class DurableBucket(DurableStore):
         return self._bucket.blobs.was_whole(step)
 
     async def _prove(self, name: BucketObject) -> None:
-        """Another store's upload may arrive damaged. This one then uploads its own copy."""
+        """Makes sure that an object is in the bucket, and reads it back. If another store's upload
+        arrived corrupt, this store uploads its own copy."""
         for upload in self.uploads.have_uploaded, self.uploads.put:
             if await self._is_intact(name):
                 return
@@ -300,20 +315,21 @@ class DurableBucket(DurableStore):
         blobs = self._bucket.blobs
         with contextlib.suppress(Missing):
             size_bytes = await self._bucket.ask(blobs.object_bytes, name)
-            with contextlib.suppress(Unavailable):  # Some servers answer so for a damaged object.
+            # Some servers report a corrupt object as unavailable.
+            with contextlib.suppress(Unavailable):
                 async with self._bucket.reading.claim(size_bytes):
                     await self._bucket.ask(blobs.read_object, name)
                 return name not in blobs.damaged
         return False
 
     async def sync(self, steps: Sequence[Step]) -> None:
-        """Whatever a bucket lists, it has promised to keep."""
+        """Does nothing, because an object is already durable once the bucket lists it."""
 
     async def collect(self, state: LogState, spared: range) -> None:
-        """By a listing, so that an upload which lands late goes the next time."""
+        """Deletes garbage by a new listing, so the next pass finds any upload that landed late."""
         is_doomed = await self._cache.find_garbage(state, spared)
         for attempt in await self._bucket.ask(self.blobs.attempts):
-            # A keep needs the deltas of its chain, but no later keyframe that was made of them.
+            # A keep needs its chain's deltas, but no later keyframe that was compacted from them.
             is_in_a_keep = attempt.version < state.oldest_kept and attempt.version not in spared
             if is_doomed(attempt):
                 remove = self.blobs.remove
@@ -321,7 +337,7 @@ class DurableBucket(DurableStore):
                 remove = self._bucket.blobs.remove_compacted
             else:
                 continue
-            # What is garbage stays so within an epoch, but a restore may build on any of it.
+            # Garbage stays garbage within an epoch, but a restore may build on any of it.
             if (await self._reader.read()).epoch != state.epoch:
                 return
             await self._bucket.ask(remove, attempt)
@@ -335,7 +351,7 @@ class DurableBucket(DurableStore):
         async def check(name: BucketObject) -> None:
             try:
                 await self._bucket.ask(blobs.read_object, name)
-            except Unavailable:  # Some servers answer so for an object that they find damaged.
+            except Unavailable:  # Some servers report a corrupt object as unavailable.
                 await self.uploads.put(name)
 
         blobs = self._bucket.blobs
@@ -348,8 +364,8 @@ class DurableBucket(DurableStore):
 
 
 async def take_stock(durable: DurableStore, keys: Keyring, inventory: Inventory) -> None:
-    """Adds what the durable store holds. One that doesn't answer raises, and isn't taken to hold
-    less."""
+    """Adds the durable store's contents to `inventory`. Storage that doesn't answer raises an
+    error, so that it is never mistaken for storage that holds less."""
     blobs = durable.blobs
 
     def add(attempt: Attempt) -> None:

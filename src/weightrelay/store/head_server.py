@@ -1,5 +1,7 @@
-"""A store's answers about the log, for those who can't reach etcd. See
-`protocol/signed_head.py`."""
+"""This module serves reads of the log to nodes that can't reach etcd.
+
+`protocol/signed_head.py` explains how the reads are signed.
+"""
 
 import asyncio
 
@@ -62,8 +64,8 @@ class HeadServer:
         root = await request.read()
         if len(root) != NONCE_BYTES:
             raise Corrupt(f"send a nonce of {NONCE_BYTES} bytes")
-        # This asker hears two stores itself. It gets one store's own read, once that is on disk,
-        # under a root that no worker would accept.
+        # This caller forms its own quorum of two stores. It gets this store's read alone, once that
+        # is on disk, signed under a root that no worker would accept.
         if "remember" in request.query:
             await self._reader.catch_up()
             head = sign_head(await self._reader.read(), unvouched(root), self._sign)
@@ -101,10 +103,10 @@ class HeadServer:
         return web.Response(body=messages.encode(mark))
 
     async def get_notification(self, request: web.Request) -> web.Response:
-        """Answers as soon as a confirmed head is beyond the asker's, or else with nothing.
+        """Answers a long poll as soon as a confirmed head is newer than the caller's version.
 
-        It keeps nobody fresh, and a confirmed commit stands whatever becomes of the log. So neither
-        etcd nor a second store is asked again.
+        After a timeout the answer is empty. A notification renews no lease, and a confirmed commit
+        stands whatever happens to the log. So neither etcd nor a second store is asked again.
         """
         known, high_water = int(request.match_info["version"]), self._high_water
         await self._reader.catch_up()

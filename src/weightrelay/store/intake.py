@@ -1,4 +1,4 @@
-"""Checks and keeps the packs that the trainer uploads, with one handover to a thread for each."""
+"""This module checks and writes the packs that the trainer uploads, in one thread job for each."""
 
 import weakref
 from collections.abc import Awaitable, Callable
@@ -19,7 +19,7 @@ from weightrelay.store.uploads import Uploads
 from weightrelay.transfer.fresh import Fresh
 from weightrelay.transfer.link_uploader import LinkUploader
 
-# A piece that waits in memory for a relay keeps its whole pack there. Beyond this many bytes of
+# A piece that waits in memory for a relay keeps its whole pack in memory. Beyond this many bytes of
 # packs, relays are served from the disk.
 _IN_MEMORY_BYTES = 256 << 20
 
@@ -43,7 +43,7 @@ class Intake:
         self._freed_bytes = list[int]()  # Any thread may drop a pack's last view, and append here.
 
     async def check_and_keep(self, pack: Pack) -> None:
-        """Returns once every item is fsynced. If one fails its check, none is kept."""
+        """Checks and fsyncs every item of a pack. If any item fails its check, none is kept."""
         body = np.frombuffer(pack.body, np.uint8)
         items = Pack(pack.contents, body.data).split()
         if isinstance(first := next(iter(items)), Attempt):
@@ -67,8 +67,8 @@ class Intake:
                 self._for_relays.announce_now()
 
     async def _keep(self, items: dict[Item, memoryview]) -> None:
-        """Announces whatever is held however the call ends, since a thread finishes its writes even
-        if the call is cancelled."""
+        """Checks and writes the items, and announces those that reach the disk. It announces them
+        even if the call is cancelled, because the thread still finishes its writes."""
         blobs, held = self._cache.blobs, list(items)
 
         def check_and_write() -> None:
@@ -87,7 +87,7 @@ class Intake:
                 self._cache.held[series] |= bits
 
     def _find_memory_for(self, body: NDArray[np.uint8]) -> bool:
-        """Counts a pack for as long as any view of it lives, unless that would exceed the limit."""
+        """Says whether a pack fits in the memory limit, and if so counts it until it is freed."""
         while self._freed_bytes:
             self._in_memory_bytes -= self._freed_bytes.pop()
         if self._in_memory_bytes + len(body) > _IN_MEMORY_BYTES:

@@ -1,6 +1,6 @@
-"""Gives readers the older versions for which this store's disk has no room, from the bucket.
+"""This module serves older versions from the bucket, if this store's disk has no room for them.
 
-A relay asks only for what a store announces. So a store that is short announces those as well.
+A relay requests only what a store announces, so such a store announces those versions too.
 """
 
 import asyncio
@@ -33,27 +33,28 @@ class Lender:
         self._cache, self._bucket, self._high_water = cache, bucket, high_water
         self._replicator, self._is_on_another = replicator, is_on_another
         self._in_bucket = ItemSet()
-        self._reviewed: object = None  # what that was worked out from
-        self.on_offer = ItemSet() if bucket else cache.held  # to relays
+        self._reviewed: object = None  # the inputs from which `_in_bucket` was computed
+        self.on_offer = ItemSet() if bucket else cache.held  # what is announced to relays
         if bucket:
             cache.held.listeners.append(self._offer)
             for series in cache.held.series:
                 self._offer(series)
 
     async def obtain(self, item: Item) -> bytes | None:
-        """Returns the item, or sees that the cache has it. A reader must not fill a small disk with
-        what the head doesn't need."""
+        """Returns an older item from the bucket, or else puts the item in the cache and returns
+        None. A reader must not fill a small disk with versions that the head doesn't need."""
         if attempt_of(item).version < self._lacking_before() and not self._cache.blobs.holds(item):
             if self._is_on_another(item):
                 raise Declined(f"another store has {item}")
             if self._bucket:
-                with contextlib.suppress(WeightRelayError):  # A file that is set aside may do.
+                # A quarantined file on the disk may still be readable.
+                with contextlib.suppress(WeightRelayError):
                     return await _read(self._bucket, item)
         await self._cache.obtain(item)
         return None
 
     async def blocks(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
-        """Of what is on offer. See `uploader.Read`."""
+        """Yields the blocks of an item that is on offer. See `uploader.Read`."""
         if self._bucket and item in self._in_bucket and item not in self._cache.held:
             source = in_blocks(await _read(self._bucket, item))
         else:

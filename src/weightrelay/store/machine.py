@@ -1,4 +1,4 @@
-"""Which machine a store runs on, whatever its addresses and containers suggest."""
+"""This module identifies the machine that a store runs on, whatever its address or container."""
 
 import re
 from functools import cache
@@ -10,14 +10,15 @@ _REMOTE_KINDS = ("nfs", "nfs4", "cifs", "smb3")
 
 @cache
 def boot_id() -> str:
-    """The same for all processes under one running kernel, and for no others."""
+    """Returns an id that all processes under one running kernel share, and no others have."""
     return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 
 
 def file_servers(folder: Path) -> list[str]:
-    """The address of the machine that really has this folder, if that is another."""
+    """Returns the address of the NFS or SMB server that holds this folder, if there is one."""
     place, servers = folder.resolve(), list[str]()
-    for line in _MOUNTS.read_text(errors="surrogateescape").splitlines():  # A later one covers.
+    # A later mount hides an earlier one.
+    for line in _MOUNTS.read_text(errors="surrogateescape").splitlines():
         _, escaped, kind, options, *_ = line.split(" ")
         mount = re.sub(r"\\([0-7]{3})", lambda code: chr(int(code[1], 8)), escaped)
         if place.is_relative_to(mount):

@@ -1,7 +1,8 @@
-"""A store's routes and loops.
+"""This module assembles a store from its parts, and lists its routes and background loops.
 
-It vouches for a version only while its durable store holds the whole chain back to a keyframe, so
-one that comes back old or empty has to catch up before it counts.
+A store vouches for a version only while its durable storage holds the version's whole chain back to
+a keyframe. So a store that restarts with an old or empty disk must catch up before it counts
+towards a quorum.
 """
 
 import asyncio
@@ -75,8 +76,11 @@ from weightrelay.transfer.uploader import Uploader
 
 _LOOK_AGAIN_S = 5.0
 _RESCRUB_S = 1.0
-_RECOUNT_DUTY = 0.02  # A disk may stay full, and a large model has many files to count.
-_BUCKET_PAUSES = 3  # Requests to a bucket cost money, so its loops rest this many `scrub_pause_s`.
+# Recounting takes at most this share of the time, since a disk may stay full, and a large model has
+# many files.
+_RECOUNT_DUTY = 0.02
+# Requests to a bucket cost money, so its loops rest for this many times `scrub_pause_s`.
+_BUCKET_PAUSES = 3
 
 
 async def run_store(cluster: Cluster, name: str) -> None:
@@ -122,11 +126,14 @@ class Store:
             client.keys,
             self._fetch,
             lambda: self._high_water.seen,
-            # Once it is recorded, two stores hold it, and copying is quicker than compacting.
+            # Two stores hold any keyframe that the log records, and copying it is quicker than
+            # compacting it again.
             may_compact=lambda state, version: version > state.keyframes[-1].version,
             copy_compacted=partial(copy_compacted, self._fetcher, self._scheduler),
         )
-        if not bucket:  # A pack of its own making would become an object beside the trainer's.
+        # With a bucket, a pack that this store formed would be uploaded as a second object beside
+        # the trainer's pack.
+        if not bucket:
             self._fetcher.accept_pack = self._accept_pack
         self._disk = DurableDisk(cache, reader)
         self._bucket: DurableBucket | None = None
@@ -156,7 +163,7 @@ class Store:
         self._compactions = Compactions(
             cluster, node.name, client, cache, log, reader, self._replicator
         )
-        self._repaired_count = 0  # of the damaged files that have been found
+        self._repaired_count = 0  # how many of the corrupt files found so far a repair has covered
         self._recount_at_s = -math.inf
         self._recounting = asyncio.Lock()
         self._open_requests = OpenRequests()
@@ -238,7 +245,7 @@ class Store:
             await self._bucket_links.upload(self._reader.descent.changed_segments)
 
     async def drain(self) -> None:
-        """Sees a publish through. Readers go to another store when this one hangs up."""
+        """Lets a publish in progress finish. Readers fail over when this store disconnects."""
         await self._open_requests.drain(self._settings.stop_timeout_s)
 
     async def _trim_etcd(self) -> None:
@@ -262,7 +269,7 @@ class Store:
         found_count = self._cache.blobs.damage.rot.found_count
         try:
             await self._replicator.repair(disk, state)
-        except NoSpace:  # What it has no room for shows in the versions that it reports.
+        except NoSpace:  # The versions in the store's status already show what doesn't fit.
             self._repaired_count = found_count
             await self._recount()
             raise
@@ -276,19 +283,20 @@ class Store:
             raise
 
     async def _recount(self) -> None:
-        """For whatever finds no room, as the files that fill the count may have been deleted."""
+        """Recounts the disk's usage after a lack of room, in case files have been deleted."""
         async with self._recounting:
             if (began_s := now_s()) >= self._recount_at_s:
                 await in_thread(None, self._cache.blobs.files.recount)
                 self._recount_at_s = now_s() + _LOOK_AGAIN_S + (now_s() - began_s) / _RECOUNT_DUTY
 
     def _is_rotting(self) -> bool:
-        """Then it may hold less than its last repair found."""
+        """Says whether corruption may have left the store with less than its last repair found."""
         rot = self._cache.blobs.damage.rot
         return rot.is_suspected or rot.found_count > self._repaired_count
 
     async def _copy_histories(self) -> None:
-        """Once from each other store, as its own may have been lost or rotten when it started."""
+        """Copies the history once from each other store, because this store's own history may have
+        been lost or corrupt when it started."""
         for address in addresses_of(self._client.cluster.stores):
             if address not in self._histories_copied:
                 with contextlib.suppress(WeightRelayError):
@@ -303,7 +311,7 @@ class Store:
         work: Callable[[DurableStore, LogState], Awaitable[None]],
         rest_s: float = _LOOK_AGAIN_S,
     ) -> NoReturn:
-        """Works from a fresh read, then rests until the log changes or it is time to look again."""
+        """Runs `work` on a fresh read of the log whenever the log changes, or after `rest_s`."""
 
         async def once() -> None:
             state = await durable.read_log()
@@ -311,12 +319,13 @@ class Store:
             await self._high_water.changes.until(
                 lambda: self._high_water.seen.is_after(state), rest_s
             )
-            await self._reader.is_confirmed_soon(self._high_water.seen)  # The fleet waits for that.
+            # Let a new commit be confirmed before more work begins, since the fleet waits for that.
+            await self._reader.is_confirmed_soon(self._high_water.seen)
 
         await forever(what, once)
 
     def status(self, ready: bool) -> dict[str, object]:
-        # It still answers /readyz, or nobody would read what it holds.
+        # A store that can't write still passes /readyz, or nobody would read what it holds.
         trouble = self._high_water.write_trouble or self._cache.blobs.files.write_trouble
         return {
             "state": "up" if ready and not trouble else "unready",
@@ -351,7 +360,7 @@ class Store:
     async def check_ready(self) -> None:
         self._open_requests.check_staying()
         self._reader.check_ready()
-        # Whoever waits for a transfer asks this, and so turns to another store.
+        # A node that waits for a transfer polls this check, and fails over if the disk has hung.
         check_disk_moves(self._settings.publish_timeout_s)
 
     def routes(self) -> Routes:
@@ -364,7 +373,8 @@ class Store:
                     r"/notifications/{version:[0-9]{1,19}}", self._head_server.get_notification
                 ),
             ],
-            # To get one piece of a keyframe, room is set aside for it all. No relay may cause that.
+            # Fetching one piece of a keyframe reserves room for all of it, which relays may not
+            # cause.
             (Role.TRAINER, Role.OPERATOR): [self._items.get_route()],
             STATUS_READERS: [
                 web.get("/report", self._head_server.get_report),
@@ -415,7 +425,7 @@ class Store:
         return web.Response(text=self._name)
 
     async def _fetch(self, item: Item, size_bytes: int) -> None:
-        """The other stores come before the bucket, as they are nearer and cost nothing."""
+        """Fetches an item. Other stores come before the bucket, as they are nearer and free."""
         if self._async_bucket is None:
             await self._fetcher.fetch(item)
             return
@@ -426,13 +436,14 @@ class Store:
         try:
             await fetch_from_bucket(self._async_bucket, self._cache, item, size_bytes)
         except WeightRelayError as error:
-            try:  # It may have been so new that neither had it yet.
+            try:  # The item may have been so new that neither source had it yet.
                 await self._fetcher.fetch(item)
             except WeightRelayError:
                 raise error from None
 
     async def _accept_pack(self, _: str, pack: dict[Item, memoryview]) -> None:
-        """A store has no memory to write behind from, so several pieces become one synced file."""
+        """Stores a pack from another store. A store has no memory for a write-behind cache, so here
+        `write_behind` only puts several pieces in one fsynced file."""
         await self._cache.accept_pack(pack, write_behind=len(pack) > 1)
 
     async def _put_pending_version(self, request: web.Request) -> web.Response:
@@ -457,13 +468,13 @@ class Store:
         await self._replicator.check_key(manifest, self._high_water.seen.head)
 
     async def _collect_for_upload(self) -> None:
-        with contextlib.suppress(BadLog):  # A restore must hear only that this store is full.
+        with contextlib.suppress(BadLog):  # A restore must be told only that this store is full.
             await self._collect_now()
         await self._recount()
 
     async def _collect_now(self) -> None:
-        """The log may release a chain meanwhile. A trainer that heard Missing for that would take
-        it to be about the head."""
+        """Collects garbage, and starts again if the log releases a chain meanwhile. A trainer would
+        take the resulting Missing error to mean that the head's chain is lost."""
         state = await self._reader.read()
         try:
             await self._replicator.collect(self._disk, state)
@@ -496,9 +507,10 @@ class Store:
         return await self._free(self._replicator.prune(self._settings.keyframe_every))
 
     async def _finish_compaction(self, request: web.Request) -> web.Response:
-        """NoSpace is this store's word on its own disk. A release may fail for another's."""
+        """Waits for the compaction. NoSpace must mean that this store's own disk is too full, so it
+        is suppressed for a release, which may fail because of another store's disk."""
         with contextlib.suppress(NoSpace):
-            await self._make_room(request)  # It may be just what the compaction is waiting for.
+            await self._make_room(request)  # The compaction may be waiting for this room.
         await self._compactions.finish()
         with contextlib.suppress(NoSpace):
             await self._make_room(request)

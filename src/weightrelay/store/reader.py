@@ -1,9 +1,10 @@
-"""A store's reads of the log, and when workers may rely on one.
+"""This module makes a store's reads of the log, and decides when workers may rely on a read.
 
-etcd can lose commits, and a store may have missed them, however briefly it looked away. But one of
-any two stores has seen each confirmed commit (`store/witness.py`). So every read that is signed for
-workers is checked against the mark of a second store on the same branch. A lone store signs no such
-read, because etcd's members can be resumed from a snapshot without any sign of it in their answers.
+etcd can lose commits, and a store may have missed those commits during even the briefest pause. But
+at least one of any two stores has seen each confirmed commit (`store/witness.py`). So every read
+that is signed for workers is checked against the high-water *mark* of a second store on the same
+branch. A lone store signs no such read, because etcd's members can be restored from a snapshot
+without any sign of it in their answers.
 """
 
 import asyncio
@@ -32,10 +33,11 @@ from weightrelay.storage.stores import Stores
 from weightrelay.store.descent import Descent
 
 _READY_S = 5.0
-_SLOW_LOG_S = 2.0  # with no prompt read, though one is begun every second
+# The log counts as slow after this long without a prompt read. A read begins every second.
+_SLOW_LOG_S = 2.0
 _SECOND_TIMEOUT_S = 2.0
 _CONFIRM_TIMEOUT_S = 4.0
-_CONFIRMING_S = 0.5  # For so long after a commit, a read waits for it to be confirmed.
+_CONFIRMING_S = 0.5  # For this long after a commit, a read waits for the commit to be confirmed.
 
 
 class Reader:
@@ -59,19 +61,23 @@ class Reader:
         self._has_bucket = has_bucket
         self._own_lease_s = settings.lease_s
         self._period_s = min(1.0, read_period_s(settings.lease_s))
-        self._alone_at_s = -math.inf  # when no second store answered, unless one has since
+        # This is when no second store answered. It is reset as soon as a second store answers.
+        self._alone_at_s = -math.inf
         self._confirmed = Recent[int, str](OPEN_VERSIONS)  # each version's hash
         self._catching_up = SingleFlight[None, None]()
-        # A disk that has a mark may be an old one. One that has none must hear from all anyway.
+        # A saved mark may come from an old disk, so it is first compared with the other stores'. A
+        # store with no mark needs no comparison, since it must hear from all the others anyway.
         self._has_compared = not high_water.caught_up
         self._comparing = SingleFlight[None, None]()
-        self._compared = {name}  # the stores whose marks it has taken in since it started
+        # These are the stores whose marks this store has taken in since it started.
+        self._compared = {name}
         self._has_heard_one_that_counts = False
         self._lack = "the other stores have not been asked yet"
         self._read_at_s = -math.inf
-        self._prompt_at_s = now_s()  # the last read that was prompt
+        self._prompt_at_s = now_s()  # when a read was last prompt
         self._trouble = "the log has not been read yet"
-        # That is about when each was committed, as a publisher then has the stores read the log.
+        # The first read of a version is about when it was committed, because the publisher then
+        # makes the stores read the log.
         self._first_read_at_s = Recent[int, float](OPEN_VERSIONS)
         self.first_version = 0
 
@@ -80,13 +86,13 @@ class Reader:
         return self._high_water.seen
 
     async def read(self) -> LogState:
-        """On return it is on this store's disk."""
+        """Reads the log, and saves the state in this store's mark unless the disk fails."""
         state = await self._read()
         await self._high_water.save()
         return state
 
     async def catch_up(self) -> None:
-        """Raises unless this store's mark is as good as any that it may have lost."""
+        """Raises an error unless this store's mark is as recent as any that it may have lost."""
         await self._compare_first()
         if not self._high_water.caught_up:
             await _join_or_repeat(self._catching_up, self._catch_up)
@@ -101,21 +107,22 @@ class Reader:
         return now_s() - self._alone_at_s < _READY_S
 
     async def compare_marks(self) -> None:
-        """Once with each other store, as soon as that is in reach."""
+        """Compares marks once with each other store, as soon as that store is reachable."""
         await self._comparing.join(None, self._compare)
         await asyncio.sleep(self._period_s)
 
     async def vouch(self) -> LogState:
-        """Includes every commit that was confirmed before the call. It needs no disk."""
+        """Returns a state that includes every commit that was confirmed before the call. The read
+        is checked against a second store's mark, and needs no working disk."""
         await self._compare_first()
         state = await self._read()
         await self.catch_up()
         mark = await self._ask_a_second()
-        if mark.is_after(state):  # The log may just have moved on.
+        if mark.is_after(state):  # The log may have changed since the first read.
             self._log.doubt()
             state = await self._read()
         await self.descent.check_other(state, mark)
-        # A slow read was checked only against what had been seen when it was issued.
+        # A slow read was checked only against the mark as it was when the read was issued.
         return state.or_later(self._high_water.seen)
 
     async def poll(self) -> None:
@@ -128,7 +135,8 @@ class Reader:
             await self._slow_members.replace_slow_leader()
 
     async def confirm_the_head(self) -> None:
-        """The publisher does the same, but may die first, or be out of this store's reach."""
+        """Has each new head confirmed. The publisher does the same, but it may die first, or be
+        unable to reach this store."""
         high_water = self._high_water
         await high_water.changes.until(lambda: not self.is_confirmed(high_water.seen))
         if head := high_water.seen.head:
@@ -153,7 +161,7 @@ class Reader:
         return self.is_confirmed(state)
 
     def ages_s(self, count: int = OPEN_VERSIONS) -> dict[int, float]:
-        """Since the commits of the last few versions."""
+        """Returns the time since the commit of each of the last `count` versions."""
         latest = list(self._first_read_at_s.items())[-count:]
         return {version: now_s() - at_s for version, at_s in latest}
 
@@ -183,7 +191,8 @@ class Reader:
         self._has_compared = True
 
     async def _read_past_the_mark(self) -> LogState:
-        """A version that is prepared and marked may have been served before this store started."""
+        """Reads the log, and first completes any prepared commit that the bucket has marked. That
+        version may have been served before this store started."""
         state = await self._read()
         if state.prepared and self._high_water.is_marked(state.decided_version):
             await self._log.change(partial(commit_prepared, marked=state.prepared))
@@ -192,7 +201,8 @@ class Reader:
 
     async def _catch_up(self) -> None:
         try:
-            # A bucket's mark is checked too, but won't do alone: it may be as new as this disk.
+            # The bucket's mark is checked too, but is not enough: the bucket may have been replaced
+            # along with this disk.
             marks = await self._marks_of_the_others()
             state = await self._read_past_the_mark()
             for mark in marks:
@@ -241,7 +251,7 @@ class Reader:
             except BadLog:
                 if state.restoring:
                     raise
-                self._log.doubt()  # It may have been one member's word alone.
+                self._log.doubt()  # The read may have relied on a single member of etcd.
                 state = await self._log.read()
                 accept(state, is_merged=await self.descent.check(state, before))
         except WeightRelayError as error:
@@ -258,8 +268,11 @@ class Reader:
 async def _join_or_repeat(
     flights: SingleFlight[None, None], work: Callable[[], Coroutine[Any, Any, None]]
 ) -> None:
-    """Work that began before this call may have read the log before a restore ended. Its refusal
-    says nothing of the log as it is now."""
+    """Joins `work` if it is already running, and runs it again if that run refuses the log.
+
+    The earlier run may have read the log before a restore ended, so its refusal says nothing about
+    the log as it is now.
+    """
     if None in flights:
         with suppress(BadLog):
             await flights.join(None, work)

@@ -1,4 +1,4 @@
-"""Keeps a copy of each region's registry of workers, which only its relays read."""
+"""This module keeps a backup of each region's registry of workers, which only relays read."""
 
 import asyncio
 import contextlib

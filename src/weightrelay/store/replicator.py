@@ -1,4 +1,4 @@
-"""Keeps on a store all that the log keeps, as far as there is room, and deletes the rest."""
+"""This module makes a store hold all that the log retains, if it fits, and deletes the rest."""
 
 import asyncio
 import contextlib
@@ -47,8 +47,8 @@ class Replicator:
         durables: Sequence[DurableStore],
         is_on_another: Callable[[Item], bool],
     ) -> None:
-        """A version must be in all of `durables` for this store to count. The last is the bucket,
-        if there is one."""
+        """Makes a replicator. This store counts as a copy of a version only if all of `durables`
+        hold that version. The first of them is the disk, and the last is the bucket, if any."""
         self._name = name
         self._settings = cluster.settings
         self._stores = Stores(cluster, client)
@@ -61,19 +61,24 @@ class Replicator:
         self._replicating = SingleFlight[tuple[DurableStore, Replicate], None]()
         self._durables = durables
         self._is_on_another = is_on_another
-        self._seen_whole: Keyframe | None = None  # the oldest that the log kept, at the last look
-        self._drop_count = 0  # of the times that it has deleted its copy of what the log keeps
-        self.lacks_room_for_older = False  # on its disk, as far as the last repair could tell
-        self._leaving_before: list[int] = []  # It may be about to delete the versions before these.
+        # This is the log's oldest keyframe, as of the last time that it was found complete.
+        self._seen_whole: Keyframe | None = None
+        # This counts how often the store has deleted its copy of versions that the log retains.
+        self._drop_count = 0
+        # This is True if the last repair found no room on the disk for older versions.
+        self.lacks_room_for_older = False
+        # The store may be about to delete its copies of the versions before each of these.
+        self._leaving_before: list[int] = []
 
     def next_keyframe(self, state: LogState) -> int | None:
-        """The version of which a keyframe is due, so that older ones can go."""
+        """Returns the version to compact next, so that older versions can be released."""
         return version_to_compact(state, self._settings.keyframe_every)
 
     async def replicate(self, wish: Replicate) -> Progress:
-        """No missing pieces means that the version and its chain are in the durable stores.
+        """Fetches what this store lacks of a version and its chain, and reports the progress.
 
-        It answers within a moment all the same, so that the asker can see whether it is gaining.
+        If no pieces are missing, the version and its chain are durable. The method answers after a
+        short wait even if pieces are missing, so that the caller can see whether it is progressing.
         """
         if wish.frees_others:
             self._check_can_be_relied_on(wish)
@@ -81,14 +86,15 @@ class Replicator:
         return Progress(sum([await self._hold(each, wish, route) for each in self._durables]))
 
     def _check_can_be_relied_on(self, wish: Replicate) -> None:
-        """Its word rests on a listing. Both doubts pass by themselves, and the asker retries."""
+        """Raises Unavailable if other copies must not be deleted on this store's answer, which
+        rests only on a listing of files. Both causes are temporary, and the caller retries."""
         if self._blobs.damage.rot.is_suspected:
             raise Unavailable("this store has found damage on its disk, and is checking the rest")
         if wish.keyframe and wish.keyframe.version < max(self._leaving_before, default=0):
             raise Unavailable("this store is full, and is leaving the older versions to others")
 
     async def _hold(self, durable: DurableStore, wish: Replicate, route: Route) -> int:
-        """Returns how many items are still missing."""
+        """Fills one durable store for a short while, and returns how many items it still lacks."""
         *earlier, last = route.steps
         unsure = [it for it in earlier if not (wish.is_provisional and durable.was_whole(it))]
         if missing := await durable.missing([*unsure, last]):
@@ -107,14 +113,17 @@ class Replicator:
         return len(missing)
 
     async def _fill(self, durable: DurableStore, route: Route, missing: list[Item]) -> None:
-        """A trainer answers Missing with a keyframe, which is slow to cross the links. So that is
-        not said of a piece that can be made again."""
+        """Fetches the missing items, and compacts again any keyframe piece that no store has.
+
+        Missing is the last resort, because the trainer answers it by publishing a keyframe, which
+        is slow to cross the links.
+        """
         try:
             await durable.fill(missing)
         except Missing:
             if durable.blobs is not self._blobs or not any(map(is_compacted, missing)):
                 raise
-            with contextlib.suppress(Corrupt):  # The older chain doesn't give it either.
+            with contextlib.suppress(Corrupt):  # The older chain can't rebuild the piece either.
                 await self._compact_again(route.steps[0])
             await durable.fill(missing)
 
@@ -122,9 +131,11 @@ class Replicator:
         target = await self._cache.manifest(wish.attempt)
         if wish.keyframe:
             return await find_route(self._cache, wish.keyframe, target)
-        # Read for a keyframe too: that refuses a log that has gone back, and marks the bucket.
+        # Read the log even for a keyframe: the read refuses a log that has gone backwards, and
+        # updates the bucket's mark.
         state = await self._durables[-1].read_log()
-        await self.check_key(target, state.head)  # A store that lagged may have let it in.
+        # A store that lagged may have accepted a manifest with an old key.
+        await self.check_key(target, state.head)
         if target.base is None:
             return Route(None, (Step(target),))
         if not state.keyframes:
@@ -132,12 +143,15 @@ class Replicator:
         return await find_route(self._cache, state.keyframes[-1], target)
 
     async def check_key(self, new: Manifest, head: Entry | None) -> None:
-        """Once no kept version has an old signature, `rotate retire` may drop that key. A version
-        that it signed after all could then never be read again."""
+        """Refuses a new version that is signed with an older key than the head, during a rotation.
+
+        Once no retained version has an old signature, `rotate retire` may drop the old key. A later
+        version that was signed with that key could then never be read again.
+        """
         if not self._keys.is_rotating or (head and new.version <= head.version):
             return
-        # With no head to compare it with, this store's own key must do: `retire` comes only after
-        # the stores have the new one. A keyframe may be replacing a head that is lost.
+        # Without a readable head, the store's own key is the minimum, since `retire` comes only
+        # after the stores have the new key. A keyframe may be replacing a head that is lost.
         least, other = self._keys.generation, "the stores have"
         out_of_reach = [Unavailable] if new.base is None else []
         if head:
@@ -152,15 +166,19 @@ class Replicator:
             )
 
     async def collect(self, durable: DurableStore, state: LogState) -> None:
-        """A store that has lagged can't tell alone that the log went back, so a second is asked."""
+        """Deletes garbage, after a quorum read of the log. A store that has lagged can't tell by
+        itself that the log has gone backwards."""
         latest = await self._stores.quorum_read(self._settings.publish_timeout_s)
-        if latest.epoch == state.epoch:  # A restore may have brought back a keep that it had lost.
+        # A restore may have brought back a keep that the log had lost.
+        if latest.epoch == state.epoch:
             is_safe = await self._stands_alone(state)
             await durable.collect(state, spared=range(0 if is_safe else state.oldest_kept))
 
     async def _stands_alone(self, state: LogState) -> bool:
-        """Whether the oldest keyframe that the log keeps is seen to be one, and to be whole. If
-        not, the versions before it may be all that the later ones can be made from."""
+        """Says whether the log's oldest keyframe really is a keyframe, and has all its pieces.
+
+        If not, the released versions before it may be the only way to build the later versions.
+        """
         if state.head is None or (oldest := state.kept_keyframes[0]) == self._seen_whole:
             return True
         try:
@@ -173,9 +191,10 @@ class Replicator:
         return oldest == self._seen_whole
 
     async def repair(self, durable: DurableStore, state: LogState) -> None:
-        """Supplies what it lacks: what the head needs, then the keeps, then the older chains.
+        """Fetches what the storage lacks: the head's chain, then the keeps, then older chains.
 
-        One that fails doesn't hold up the others, and each pass finds out anew which are whole.
+        A failure of one part doesn't hold up the others, and each pass checks anew which are
+        complete.
         """
         if state.head is None:
             return
@@ -194,7 +213,8 @@ class Replicator:
         await is_whole_after(self._repair_head(durable, state))
         head_errors = len(errors)
         durable.whole_keeps &= set(state.lasting)
-        for keep in reversed(state.lasting):  # The status names one that no store can supply.
+        # A keep that no store can supply is no error here, since the status names it.
+        for keep in reversed(state.lasting):
             if await is_whole_after(
                 self._repair_keep(durable, keep), Missing, Corrupt, Unavailable
             ):
@@ -202,7 +222,8 @@ class Replicator:
             else:
                 durable.whole_keeps.discard(keep)
         has_all_later = True
-        for chain in reversed(state.chains):  # Only laggards and rollbacks want a lost one.
+        # A lost older chain is no error, since only lagging nodes and rollbacks would need it.
+        for chain in reversed(state.chains):
             if not await is_whole_after(self._repair_older(durable, state, chain), Missing):
                 has_all_later = False
                 _disclaim(durable, state, chain)
@@ -244,12 +265,12 @@ class Replicator:
             await durable.sync(route.steps)
 
     def lacking_keeps(self, state: LogState) -> list[int]:
-        """Those that the last repairs have not found whole, on the disk and in any bucket."""
+        """Returns the keeps that the last repairs found incomplete, on disk or in the bucket."""
         whole = set.intersection(*(durable.whole_keeps for durable in self._durables))
         return [keep.head.version for keep in state.lasting if keep not in whole]
 
     async def _repair_older(self, durable: DurableStore, state: LogState, chain: Chain) -> None:
-        """What is in this chain, and not on the way from the newest keyframe to the head."""
+        """Repairs the part of `chain` that the head doesn't need, before the newest keyframe."""
         newest = state.keyframes[-1]
         if chain.keyframes[0] == newest:
             return
@@ -265,7 +286,7 @@ class Replicator:
                 durable, steps, missing, older_chain_bytes(state), self._deltas_due_bytes(state)
             )
         await durable.sync(steps)
-        # A keyframe may have ended the chain because every store had lost its last versions.
+        # The trainer may have sent a keyframe because every store had lost this chain's end.
         if not found or any(it.base not in by_entry for it in found if it.version > chain.floor):
             raise Missing(f"a version before {older.head.version} is lost")
 
@@ -278,7 +299,7 @@ class Replicator:
         due_bytes: int | None = None,
     ) -> None:
         if durable.blobs is self._blobs:
-            # Each takes the room of the damaged file that it replaces.
+            # Replacing a corrupt file needs no extra room, so those items come first.
             await durable.fill(list(filter(self._blobs.damage.is_set_aside, missing)))
             if missing := await durable.missing(steps):
                 await in_thread(
@@ -288,40 +309,44 @@ class Replicator:
         for _, of_one_version in groupby(missing, attempt_of):
             try:
                 await durable.fill(list(of_one_version))
-            except Missing as error:  # Those before it are whole without it.
+            except Missing as error:  # The earlier versions are complete without this version.
                 lost.append(error)
         if lost:
             raise lost[0]
 
     async def _compact_again(self, step: Step) -> None:
-        """A keyframe that no other store supplies can still be made from the older chain.
+        """Rebuilds a compacted keyframe's missing pieces from the older chain.
 
-        A silent store may have it, but may never come back, and no publish succeeds meanwhile.
+        An unreachable store may have the pieces, but it may never return, and no publish can
+        succeed until the keyframe is complete.
         """
         if step.compacted:
             missing = await in_thread(None, self._blobs.missing_pieces, step)
             compact = partial(self._cache.compact_again, step)
             await map_bounded(missing, compact, width=COMPACTION_THREADS)
 
-    # Making room. For a publish, the writer asks for that: see `storage/stores.py`.
+    # The next methods free disk space. A publisher asks for that: see `storage/stores.py`.
 
     async def prune(self, versions: int) -> None:
-        """Has the log release all that this many of the last versions don't need."""
+        """Releases from the log everything that the last `versions` versions don't need."""
         state = await self._reader.read()
         if kept := first_after_release(state, versions):
             await self._make_room_for(kept, versions)
             await self.release_before(kept, versions)
 
     def _deltas_due_bytes(self, state: LogState) -> int:
-        """Of those that must yet come before the older chain may be released."""
+        """Estimates the size of the deltas that must come before the older chain is released."""
         count = state.count_between(state.keyframes[-1].version, state.version)
         return max(self._settings.keyframe_every - 1 - count, 0) * mean_delta_bytes(state)
 
     def _check_room_for_older(
         self, steps: Sequence[Step], missing: list[Item], most_bytes: int, due_bytes: int | None
     ) -> None:
-        """The head doesn't need the older chain, so copying that is optional work. It must leave
-        the usual headroom, or else room for the deltas that are due while it stays."""
+        """Raises NoSpace unless the disk can spare the room for a copy of older versions.
+
+        The head doesn't need those versions, so the copy is optional. It must leave the usual
+        headroom, or else room for the deltas that are due before the versions are released.
+        """
         manifests, lacking = {step.manifest.attempt: step.manifest for step in steps}, set(missing)
         names = (item for item in missing if isinstance(item, PieceName))
         size_bytes = sum(
@@ -336,10 +361,11 @@ class Replicator:
             raise NoSpace("the disk has no room to spare for the older chain")
 
     async def _leave_older_to_others(self, state: LogState) -> bool:
-        """Deletes this disk's copy of the older chain and keeps, to make room for the head's.
+        """Deletes this disk's copy of the older chain and keeps, to make room for the head's chain.
 
-        The log still keeps those versions, so two other machines must first vouch for them all. If
-        one of them is full too, the log releases what it may. Returns whether anything went.
+        The log still retains those versions, so two other machines must first vouch for them all.
+        If one of those machines is full too, the log releases what it may. The method returns
+        whether anything was deleted or released.
         """
         kept = state.oldest_needed(1)
         keeps = [keep for keep in state.lasting if keep.floor < kept.version]
@@ -362,7 +388,7 @@ class Replicator:
             for chain in reversed((*keeps, *state.chains))
             for it in reversed(chain.keyframes)
         ]
-        # Set before it asks, so that of two stores that ask each other, one at least is refused.
+        # Set this before asking, so that if two stores ask each other, at least one is refused.
         self._leaving_before.append(kept.version)
         try:
             for wish in wishes:
@@ -370,7 +396,7 @@ class Replicator:
             latest = await self._reader.read()
             if latest.epoch != state.epoch or latest.oldest_needed(1).version < kept.version:
                 return False
-            if latest.lasting != state.lasting:  # This copy may be one of a new keep's two.
+            if latest.lasting != state.lasting:  # A new keep may count this copy as one of its two.
                 return False
             logger.warning("this disk is full, so it leaves versions before %d", kept.version)
             self._durables[0].whole_keeps -= set(keeps)
@@ -388,14 +414,16 @@ class Replicator:
         return True
 
     async def _make_room_for(self, kept: Keyframe, versions: int) -> None:
-        """A store whose older chain leaves it no room for the keyframe that stays could never be
-        the second to hold that. So it deletes its own copy of that chain, once another store has
-        the keyframe."""
+        """Drops this disk's older chain, if that chain leaves no room for the keyframe `kept`.
+
+        Such a store could otherwise never become the keyframe's second copy. It drops the chain
+        only once another store has the keyframe.
+        """
         step = Step(await named_manifest(self._cache, kept.entry), kept.compacted)
         if await in_thread(None, self._blobs.lacking_bytes, step, kept.size_bytes):
             await self._stores.replicate_on_one(_keyframe_alone(kept))
             logger.warning("this disk is full, so it drops versions before %d", kept.version)
-            # Set before it reads the log, so that a later keep does not count on this copy.
+            # Set this before reading the log, so that a later keep does not count on this copy.
             self._leaving_before.append(kept.version)
             try:
                 latest = await self._stores.quorum_read(self._settings.publish_timeout_s)
@@ -404,12 +432,12 @@ class Replicator:
                 self._leaving_before.remove(kept.version)
 
     async def _drop(self, is_doomed: Callable[[Attempt], bool], kept: Keyframe) -> None:
-        """Deletes this disk's copy of versions before `kept`, which the log still keeps."""
+        """Deletes this disk's copy of versions before `kept`, although the log retains them."""
         disk = self._durables[0]
         disk.oldest_version = max(disk.oldest_version, kept.version)
 
         def goes(attempt: Attempt) -> bool:
-            is_set_aside = self._reader.seen.is_set_aside(attempt)  # No other store may have it.
+            is_set_aside = self._reader.seen.is_set_aside(attempt)  # This may be the only copy.
             return attempt.version < kept.version and is_doomed(attempt) and not is_set_aside
 
         try:
@@ -418,8 +446,11 @@ class Replicator:
             self._drop_count += 1
 
     async def release_before(self, kept: Keyframe, versions: int) -> None:
-        """Only the keyframe that stays takes its place. The deltas after that are needed either
-        way, and a store may have no room for them until this is done."""
+        """Releases the versions before `kept` from the log, once two stores hold that keyframe.
+
+        Only the keyframe replaces those versions, so only it is replicated first. The deltas after
+        it are needed either way, and a store may have no room for them until the release is done.
+        """
         await self._stores.replicate(_keyframe_alone(kept))
         await self._log.change(lambda latest: release_older_chain(latest, kept, versions))
         logger.warning("releasing the versions before %d, to make room", kept.version)
@@ -431,7 +462,7 @@ def _disclaim(durable: DurableStore, state: LogState, chain: Chain) -> None:
 
 
 def first_after_release(state: LogState, versions: int) -> Keyframe | None:
-    """The oldest keyframe that this many of the last versions need, if any is older."""
+    """Returns the keyframe that the last `versions` versions need, if an older one can go."""
     kept = state.oldest_needed(versions) if state.head else None
     return kept if kept and kept.version > state.oldest_kept else None
 

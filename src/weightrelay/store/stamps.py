@@ -1,7 +1,7 @@
-"""Keeps a store's record of what it has read intact in the bucket, across restarts.
+"""This module saves a store's record of the bucket's objects that it has read back intact.
 
-Without it, the store would read a whole keyframe again before it counted for a commit. That is all
-that its loss costs, so it is not synced.
+Without the record, a restarted store would read a whole keyframe again before it could count
+towards a commit. Losing the record costs only that time, so the file is not fsynced.
 """
 
 import asyncio
@@ -26,7 +26,7 @@ class SavedStamps:
     async def save_changes(self) -> None:
         await asyncio.sleep(_SAVE_EVERY_S)
         if (count := self._blobs.change_count) != self._saved_count:
-            with contextlib.suppress(OSError):  # Others complain of such a disk.
+            with contextlib.suppress(OSError):  # Other parts of the store report a failing disk.
                 await in_thread(None, self._write)
                 self._saved_count = count
 

@@ -1,7 +1,8 @@
-"""Gets each pack from the stores' disks into the bucket, once.
+"""This module uploads each pack from the stores' disks to the bucket, normally only once.
 
-Every object has an order of stores, the same to all of them. The first uploads it as it arrives.
-Any other that finds it missing asks those before it, and uploads it itself only if they fail.
+Each object has an order of stores, which every store computes alike. The first store uploads the
+object as it arrives. Any other store that finds the object missing asks the stores before it in
+that order, and uploads the object itself only if they fail.
 """
 
 import asyncio
@@ -41,17 +42,20 @@ class Uploads:
         return [web.post("/uploads/{attempt}/{leaf}", self._post_upload)]
 
     def note(self, items: Iterable[Item]) -> None:
-        """The trainer has sent this pack. It is uploaded now, so that the commit waits less."""
+        """Notes a pack from the trainer. The pack's first store uploads it now, so that the commit
+        waits less."""
         self._bucket.blobs.expect(name := BucketObject.of(items))
         if self._uploaders(name)[0] == self._own_address:
             self._flights.start(name, partial(self._put_if_missing, name))
 
     async def have_uploaded(self, name: BucketObject) -> BucketObject:
-        """Returns the object that has its items, which for a lone piece may be a pack."""
-        # To the others, an object that this store has found damaged still looks whole. And one
-        # that is missing after another has answered for it may have gone to another bucket.
+        """Has some store upload the object's items, and returns the object that holds them. For a
+        single piece, that object may be a pack."""
+        # This store uploads an object itself in two cases. If it found the object corrupt, the
+        # other stores would still see it as present. If the object is missing although another
+        # store has uploaded it, that store may be using a different bucket.
         is_ours = name in self._bucket.blobs.damaged or name in self._left_to_others
-        # A store that has missed the trainer's upload does not know which pack has a piece.
+        # A store that missed the trainer's upload does not know which pack contains a piece.
         may_be_packed = not (name.is_pack or name in self._flights) and name.leaf.startswith("p")
         for address in [] if is_ours else self._uploaders(name):
             if address == self._own_address and not may_be_packed:
@@ -67,7 +71,7 @@ class Uploads:
         return name
 
     async def put(self, name: BucketObject) -> BucketObject:
-        """Over whatever the bucket has under that name."""
+        """Uploads this store's copy, and overwrites any object of the same name."""
         await gather_or_cancel(*map(self._cache.obtain, items := name.items))
         bucket, disk = self._bucket, self._cache.blobs
         size_bytes = await in_thread(None, lambda: sum(map(disk.length, items)))
@@ -81,7 +85,8 @@ class Uploads:
         self._left_to_others -= {it for it in self._left_to_others if is_doomed(it.attempt)}
 
     def _uploaders(self, name: BucketObject) -> list[str]:
-        """Packs go by a hash, since their first pieces may all have the same turn."""
+        """Returns the stores in the order in which they upload this object. A pack's order comes
+        from a hash of its name, since all packs' first pieces may have the same `turn`."""
         first = name.items[0]
         turn = 0 if isinstance(first, Attempt) else first.turn + 1
         turn = zlib.crc32(name.leaf.encode()) if name.is_pack else turn

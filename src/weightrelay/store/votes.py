@@ -1,5 +1,8 @@
-"""Which relay of each region has this store's voice for the casting vote. See
-`protocol/election.py`, whose rules allow for a store that restarts and forgets it."""
+"""This module lends the store's vote to one relay of each region at a time.
+
+A relay with the votes of a majority of the stores has its region's casting vote. The rules in
+`protocol/election.py` allow for a store that restarts and forgets whom it voted for.
+"""
 
 from aiohttp import web
 
@@ -14,7 +17,8 @@ _MOST_REGIONS = 1024
 
 class Votes:
     def __init__(self) -> None:
-        self._given = Recent[str, tuple[str, float]](_MOST_REGIONS)  # to whom, and when
+        # This maps each region to the relay that has the vote, and when it last asked.
+        self._given = Recent[str, tuple[str, float]](_MOST_REGIONS)
 
     async def post_vote(self, request: web.Request) -> web.Response:
         asked = messages.decode(await request.read(), Ballot)

@@ -1,10 +1,12 @@
-"""A store's word that it will never forget a commit.
+"""This module makes a store a *witness* of a commit: the store saves it in its high-water mark.
 
-A commit is *confirmed* once two stores have given that word. One of any two stores then refuses a
-log that has lost it, so its number can't go to other weights. `publish` returns, and workers
-activate a version, only then. `publish` also waits for the bucket's mark, but workers don't, or the
-bucket's outage would be theirs. The bucket has a mark from just before the commit all the same: see
-`prepare` in `protocol/committing.py`.
+A commit is *confirmed* once two stores are its witnesses. At least one of any two stores then
+refuses a log that has lost the commit, so the version's number can't be reused for other weights.
+Only then does `publish` return, or a worker activate the version.
+
+`publish` also waits for the bucket's mark. Workers don't, or an outage of the bucket would stop
+them too. The bucket still has a mark from just before the commit: see `prepare` in
+`protocol/committing.py`.
 """
 
 from functools import partial
@@ -32,7 +34,8 @@ class Witness:
         self._last: LogState | None = None
 
     async def remember(self, entry: Entry, *, in_bucket: bool) -> LogState:
-        """A state that includes this commit, and is on the disk, and if asked in any bucket too."""
+        """Saves and returns a state that includes this commit. With `in_bucket`, the state is saved
+        in any bucket's mark as well as on the disk."""
         state = self._last
         if state is None or state.head != entry:
             state = await self._saving.join(entry, lambda: self._save(entry))
@@ -41,7 +44,7 @@ class Witness:
         return state
 
     async def remember_log(self) -> LogState:
-        """The same for a change that is no commit: a fresh state, on the disk and in any bucket."""
+        """Saves a fresh state on the disk and in any bucket, after a change that is no commit."""
         await self._reader.catch_up()
         self._log.doubt()
         state = await (self._bucket.read_log() if self._bucket else self._reader.read())
@@ -49,7 +52,7 @@ class Witness:
         return state
 
     async def commit_when_prepared(self) -> None:
-        """The publisher asks for that too, but may have died or given up."""
+        """Completes any prepared commit, in case its publisher has died or given up."""
         await self._high_water.changes.until(lambda: self._high_water.seen.prepared)
         if prepared := self._high_water.seen.prepared:
             await self._committing.join(prepared.entry, self._commit_prepared)
@@ -79,7 +82,8 @@ class Witness:
         return state
 
     async def _make_lasting(self, state: LogState) -> None:
-        # A member that has only stored a commit gives it up, if one on an old disk elects a third.
+        # A majority of etcd must have applied the commit. A member that has only stored it discards
+        # it, if a second member restarts on an old disk and elects the third.
         await self._log.read_from_most(state)
         check_follows(self._high_water.seen, state)
         await self._high_water.save_or_raise()
