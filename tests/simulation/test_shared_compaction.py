@@ -1,6 +1,7 @@
 """The stores share a compaction, and none of them depends on another for it."""
 
 import asyncio
+import shutil
 from collections import Counter
 from collections.abc import Callable
 from typing import Any
@@ -15,6 +16,7 @@ from weightrelay.codec.piece import PieceName, decode_piece, encode_piece
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.storage.checks import prove_piece
 from weightrelay.storage.compaction import Compactor
+from weightrelay.store.durable import DurableDisk
 
 _EVERY, _PIECE_S, _ALONE_S = 3, 0.2, 12.8  # Two threads make 128 pieces in that time.
 
@@ -69,3 +71,39 @@ def test_a_store_that_fails_meanwhile_costs_no_more_than_working_alone(fault: st
 
 def test_a_store_keeps_no_wrong_piece_that_another_has_made() -> None:
     _apart(_compact, "lies")
+
+
+def _warnings_of_an_emptied_store() -> list[str]:
+    with _started(ManyPieces, keyframe_every=_EVERY) as fleet:
+        world, victim, said = fleet.world, STORES[1], list[str]()
+        compact, fill = Compactor.compact, DurableDisk.fill
+
+        async def compact_slowly(*arguments: Any) -> None:
+            await asyncio.sleep(3 * _PIECE_S)
+            await compact(*arguments)
+
+        async def fill_late(*arguments: Any) -> None:
+            await asyncio.sleep(_ALONE_S if world.current.name == victim else 0)
+            await fill(*arguments)
+
+        with (
+            patch.object(Compactor, "compact", compact_slowly),
+            patch.object(DurableDisk, "fill", fill_late),
+            patch("weightrelay.runtime.retries.logger") as logger,
+        ):
+            logger.warning = lambda words, *values: said.append(words % values)
+            fleet.publish(_EVERY)
+            assert world.run_until(lambda: fleet.ledger.state.compacting, 10)
+            fleet.kill(victim)
+            shutil.rmtree(fleet._folder(victim) / "attempts")
+            fleet.start(victim)
+            assert world.run_until(lambda: len(fleet.ledger.state.keyframes) == 2, 60)
+            world.run(3 * _ALONE_S)
+        names = fleet.ledger.chain()[0].pieces()
+        assert all((fleet._folder(victim) / "attempts" / str(it)).exists() for it in names)
+        return said
+
+
+def test_a_store_that_is_refilling_does_not_report_a_failed_compaction() -> None:
+    print(said := _apart(_warnings_of_an_emptied_store))
+    assert not [it for it in said if "compact" in it]

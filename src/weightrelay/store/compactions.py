@@ -99,7 +99,11 @@ class Compactions:
             )
             state = await self._reader.read()
         if state.compacting and not state.is_older_chain_pinned:
-            await self._compacting.join(state.compacting, partial(self._make_keyframe, state))
+            try:
+                await self._compacting.join(state.compacting, partial(self._make_keyframe, state))
+            except Missing:  # A store that is refilling has not failed. It tries again soon.
+                if not await self._replicator.is_refilling(state.keyframes[-1]):
+                    raise
 
     async def _would_crowd_out_deltas(self, state: LogState, version: int) -> bool:
         """Says whether compacting `version` early could leave the stores no room for deltas.

@@ -74,6 +74,12 @@ class Replicator:
         """Returns the version to compact next, so that older versions can be released."""
         return version_to_compact(state, self._settings.keyframe_every)
 
+    async def is_refilling(self, keyframe: Keyframe) -> bool:
+        """Returns whether this disk lacks pieces of the keyframe, and others offer them all."""
+        step = Step(await named_manifest(self._cache, keyframe.entry), keyframe.compacted)
+        missing = await in_thread(None, self._blobs.missing_pieces, step)
+        return bool(missing) and all(map(self._is_on_another, missing))
+
     async def replicate(self, wish: Replicate) -> Progress:
         """Fetches what this store lacks of a version and its chain, and reports the progress.
 
