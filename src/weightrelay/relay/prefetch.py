@@ -342,7 +342,7 @@ class Prefetcher:
         with contextlib.suppress(NoSpace):  # Then it is passed on only if a worker asks.
             await self._cache.reserve(step)
             if is_new and not keyframe.compacted:
-                await self._fetch([step], _WIDTH)
+                await self._fetch([step], _WIDTH, self._unless_passed_on)
             elif is_new and is_sent(state, keyframe.version, self._send_every):
                 await self._fetch([step], _BACKGROUND_WIDTH, self._after_deltas)
             else:
@@ -442,7 +442,7 @@ class Prefetcher:
             await map_bounded(names, obtain or self._cache.obtain, width=min(width, len(names)))
             for step in filter(self._is_unfetched, steps):
                 self._fetched.add(Series(step.manifest.attempt, step.compacted))
-                if obtain is None and not step.compacted:
+                if obtain in (None, self._unless_passed_on) and not step.compacted:
                     metrics.VERSION_BYTES.inc(step.manifest.size_bytes + len(step.manifest.encoded))
 
     async def _from_region(self, item: Item) -> None:
@@ -455,6 +455,12 @@ class Prefetcher:
             await self._cache.obtain(item, from_sibling)
         except (Missing, Unavailable):
             raise _NotInRegion from None
+
+    async def _unless_passed_on(self, item: Item) -> None:
+        """Skips a keyframe's piece that has arrived once, and that the disk had no room for. A
+        worker that has missed it gets it from `OversizedKeyframes`."""
+        if item not in self._cache.memory.refused:
+            await self._cache.obtain(item)
 
     async def _after_deltas(self, item: Item) -> None:
         """A keyframe that is sent whole leaves the link to any delta that is being published."""

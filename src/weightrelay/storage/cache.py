@@ -321,7 +321,7 @@ class PieceCache:
 
     def has_overflowed(self, attempt: Attempt) -> bool:
         """Whether the disk had no room for some of it."""
-        return attempt in self.memory.overflowed
+        return any(series.attempt == attempt for series in self.memory.refused.series)
 
     async def remove(self, is_doomed: Callable[[Attempt], bool]) -> None:
         async with self._removing:

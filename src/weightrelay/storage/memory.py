@@ -22,6 +22,7 @@ from dataclasses import dataclass
 
 from weightrelay.codec.pack import MAX_PACK_BYTES, MAX_PACK_PIECES
 from weightrelay.codec.piece import Attempt, Item, attempt_of
+from weightrelay.protocol.announcements import ItemSet
 from weightrelay.runtime.host import available_memory_bytes, memory_limits
 from weightrelay.runtime.tasks import mark_seen
 from weightrelay.runtime.waiting import Notifier
@@ -69,7 +70,7 @@ class MemoryCache:
         self._written = OrderedDict[_Entry, None]()
         self._unwritable = OrderedDict[_Entry, None]()
         self.size_bytes = self._queued_bytes = 0
-        self.overflowed: set[Attempt] = set()  # of which the disk has refused an item
+        self.refused = ItemSet()  # by the disk. These may have been evicted since.
         # The threads are its own, so that a disk that hangs can't hold up the checks of pieces.
         self._pool = ThreadPoolExecutor(_MOST_WRITERS, "write-behind")
         self._writers: set[asyncio.Task[None]] = set()
@@ -122,7 +123,7 @@ class MemoryCache:
     def hold_unwritable(self, item: Item, data: Data) -> None:
         """Holds an item that the disk has refused, so that the relay can still pass it on."""
         self._unwritable[self._add(item, data, 0)] = None
-        self.overflowed.add(attempt_of(item))
+        self.refused.add(item)
 
     def discard(self, item: Item) -> None:
         if entry := self._entries.get(item):
@@ -135,12 +136,14 @@ class MemoryCache:
     async def remove(self, is_doomed: Callable[[Attempt], bool]) -> None:
         """Discards these attempts' items, and waits for those of their writes that have begun. A
         write that ended later would bring back a folder that the caller has deleted."""
-        attempts = {*map(attempt_of, self._entries), *self.overflowed}
+        attempts = {*map(attempt_of, self._entries), *(it.attempt for it in self.refused.series)}
         doomed = set(filter(is_doomed, attempts))
         begun = {entry for entry in self._writing if attempt_of(entry.item) in doomed}
         for item in [item for item in self._entries if attempt_of(item) in doomed]:
             self.discard(item)
-        self.overflowed -= doomed
+        for series in self.refused.series:
+            if series.attempt in doomed:
+                self.refused[series] = 0
         await self._changes.until(lambda: begun.isdisjoint(self._writing))
 
     async def flush(self) -> None:
@@ -207,7 +210,7 @@ class MemoryCache:
             self._queued_bytes -= len(entry.data)
             if entry not in written:
                 self._unwritable[entry] = None
-                self.overflowed.add(attempt_of(entry.item))
+                self.refused.add(entry.item)
             elif entry.readers <= 0:
                 self._remove(entry)
         self._linger([entry for entry in held if entry in written and entry.readers > 0])
