@@ -1,15 +1,16 @@
-"""The publisher: a library in the trainer that codes each version and makes it safe.
+"""The publisher is a library in the trainer that codes, uploads and commits each version.
 
-One publish goes through these, in order:
+A publish passes through these modules, in order:
 
-blocking    `Publisher`, which hands each call to an event loop of its own
-tensors     reads the trainer's tensors a chunk at a time (with casting, files and torch/)
-leader      the steps of a publish, on rank 0; any other rank is a `follower`
-share       one rank's chunks: codes them against its `base`, and stores them from its `outbox`
-session     the fence and the commit
+1. `blocking` has `Publisher`, which hands each call to the publisher's own event loop.
+2. `tensors` reads the trainer's tensors a chunk at a time, with `casting`, `files` and `torch/`.
+3. `leader` runs the steps of a publish on rank 0. Every other rank runs `follower`.
+4. `share` codes one rank's chunks against its `base`. The coded chunks wait in the `outbox`, and
+   `packer` signs them as pieces and uploads them.
+5. `session` holds the fence, and commits the version to the log.
 
-stream/ takes tensors that arrive one after another, and snapshot copies those of `submit`.
-ranks/ is how the processes of a sharded trainer work together.
+`stream/` handles tensors that arrive one after another, and `snapshot` copies the tensors for
+`submit`. `ranks/` coordinates the processes of a sharded trainer.
 """
 
 from weightrelay.publisher.blocking import Publisher

@@ -1,4 +1,4 @@
-"""Checks the arguments of a publish, and finds the tensors in what the caller gave."""
+"""This module checks the arguments of a publish, and finds the tensors in the caller's model."""
 
 import contextlib
 import sys
@@ -22,7 +22,7 @@ Model = Module | Mapping[str, Any] | TensorFiles | Stream | Replicated
 
 
 class Form(NamedTuple):
-    """What the weights are published as."""
+    """A form holds the arguments that decide how the weights are converted for publishing."""
 
     dtype: object
     merge_lora: bool
@@ -34,8 +34,10 @@ def recorded(labels: Mapping[str, str] | None) -> dict[str, str]:
 
 
 def step_label(step: Any) -> dict[str, str]:
-    """Trainers also count in tensors and floats. A step that couldn't be read back would hide a
-    resume."""
+    """Returns the step as a label. It accepts tensors and floats, in which some trainers count.
+
+    A step that couldn't be read back from the label is refused, because it would hide a resume.
+    """
     if step is None:
         return {}
     with contextlib.suppress(TypeError, ValueError, OverflowError, RuntimeError):
@@ -53,13 +55,16 @@ def plan_tensors(
     ranks: int = 1,
     allows_own_code: bool = False,
 ) -> Callable[[], Tensors]:
-    """It checks what this rank can check alone. Only what it returns may enter collectives."""
+    """Checks the weights, and returns a function that collects this rank's tensors.
+
+    The checks need no other rank. Only the returned function may run torch's collectives.
+    """
     if isinstance(weights, TensorFiles):
         if dtype is not None:
             raise BadWeights("files are published as they are: leave out dtype")
         tensors: Tensors = OnDisk(weights)
         return lambda: tensors
-    if "torch" in sys.modules:  # Otherwise these are not its tensors.
+    if "torch" in sys.modules:  # If torch is not imported, these can't be torch's tensors.
         from weightrelay.publisher.torch.state import plan_state
 
         if own_state := plan_state(
@@ -68,7 +73,7 @@ def plan_tensors(
 
             def exchange() -> Tensors:
                 state = own_state()
-                # 16 bits would round most of a small update out of the sums.
+                # A 16-bit dtype would round most of a small LoRA update out of the merged weights.
                 needs_fp32 = state.has_narrow_sums and dtype is None and not is_quantized
                 wanted = "float32" if needs_fp32 else dtype
                 own = Arrays(state.tensors, wanted, state.uncast, state.statistics)
@@ -81,7 +86,7 @@ def plan_tensors(
 
 
 def corrector(weights: Any, are_given: bool) -> Callable[[Files], Files] | None:
-    if "transformers.modeling_utils" not in sys.modules:  # Otherwise this is none of its models.
+    if "transformers.modeling_utils" not in sys.modules:  # The model can't be from transformers.
         return None
     from weightrelay.publisher.torch.state import files_corrector
 

@@ -1,7 +1,8 @@
-"""A rank's one copy of its chunks of the last version, which each delta is coded against.
+"""The base is a rank's copy of its chunks of the last version, which each delta is coded against.
 
-It is known for each chunk which bits it holds. Those that aren't the head's are forgotten before a
-delta is coded, so a failed publish or a flipped bit can cost bytes, but can't make a wrong delta.
+Each chunk has a hash that says which bits it holds. Chunks that don't hold the head's bits are
+discarded before a delta is coded. So a failed publish or a flipped bit can cost extra bytes, but
+can't produce a wrong delta.
 """
 
 import contextlib
@@ -26,25 +27,25 @@ from weightrelay.publisher.extents import Extents, Selection
 from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.weights.layout import Column, Layout
 
-_MADV_WIPEONFORK = 18  # of Linux, which Python doesn't name
-_CACHE_LINE_BYTES = 64  # The kernel is slower where each of its vectors lies in two lines.
+_MADV_WIPEONFORK = 18  # Python has no name for this constant of Linux.
+_CACHE_LINE_BYTES = 64  # The coding kernel is slower if its vectors straddle two cache lines.
 
 
 class Base:
-    """It has a row for each of its extents. Threads may work on different rows at once."""
+    """Holds the base, with a row for each extent. Threads may work on different rows at once."""
 
     def __init__(self, extents: Extents | None = None) -> None:
         self.extents = extents = Extents.whole(Layout([]), []) if extents is None else extents
-        self.hashes = np.zeros((len(extents), HASH_BYTES), np.uint8)  # zeros where nothing is held
-        # These are several times cheaper to test than the hashes.
+        self.hashes = np.zeros((len(extents), HASH_BYTES), np.uint8)  # An empty row's hash is zero.
+        # These checksums are several times cheaper to verify than the hashes.
         self._checks = np.zeros((len(extents), SHORT_CHECK_BYTES), np.uint8)
         rooms_bytes = -(-extents.sizes_bytes // _CACHE_LINE_BYTES) * _CACHE_LINE_BYTES
         self._slabs = [new_slab(int(rooms_bytes.sum()))]
-        self._numbers = np.zeros(len(extents), np.int64)  # of each row's slab
+        self._numbers = np.zeros(len(extents), np.int64)  # the index of each row's slab
         self._starts_bytes = rooms_bytes.cumsum() - rooms_bytes
 
     def inherit(self, old: "Base") -> None:
-        """Takes over the chunks that both have, where they lie, and frees the rest of `old`."""
+        """Takes over the chunks that `old` has too, without copying, and frees the rest of it."""
         old_rows = np.full(old.extents.layout.chunk_count + 1, ABSENT)
         old_rows[old.extents.chunks] = np.arange(len(old.extents))
         theirs = old_rows[self.extents.layout.chunks_in(old.extents.layout)[self.extents.chunks]]
@@ -71,7 +72,7 @@ class Base:
         return self.view(row)
 
     def note(self, rows: Selection, hashes: ByteRows, checks: ByteRows) -> None:
-        """Records what has been written to these rows' places."""
+        """Records the hashes and checksums of the bits that were written to these rows."""
         self.hashes[rows], self._checks[rows] = hashes, checks[:, :SHORT_CHECK_BYTES]
 
     def forget(self, rows: Selection) -> None:
@@ -81,12 +82,12 @@ class Base:
         self.note(rows, *digest_rows(self.places(rows)))
 
     def load(self, rows: Selection, source: Places) -> None:
-        """Copies bits in. Only their hashes say what they are."""
+        """Copies bits into these rows, and hashes them. Only the hashes identify the bits."""
         made = decode_rows([], source, self.places(rows), self.extents[rows].dtypes)
         self.note(rows, made.hashes, made.checks)
 
     def advance(self, rows: Selection, source: Places, *, delta: bool) -> Captured:
-        """Codes new bits, and keeps them in place of their bases."""
+        """Codes the new bits in `source`, and overwrites the base's rows with them."""
         checks = self._checks[rows].copy() if delta else None
         self.forget(rows)
         made = capture_rows(source, self.places(rows), self.extents[rows].dtypes, checks)
@@ -94,7 +95,7 @@ class Base:
         return made
 
     def repeat(self, rows: Selection, *, delta: bool) -> Captured:
-        """What `advance` would make of the bits that are held."""
+        """Codes the bits that these rows already hold, as `advance` would if given them again."""
         places, zeros = self.places(rows), np.zeros_like(self._numbers[rows])
         coded = (b"", zeros) if delta else encode_rows(places, None, self.extents[rows].dtypes)
         self._check(rows)
@@ -106,8 +107,11 @@ class Base:
 
 
 def new_slab(size_bytes: int) -> mmap.mmap:
-    """Its pages are taken as they are written. A forked child doesn't get them, or a data loader's
-    idle workers would hold on to an old copy of the model."""
+    """Maps anonymous memory, whose pages are allocated as they are first written.
+
+    A forked child doesn't inherit the pages. Otherwise a data loader's idle worker processes would
+    keep an old copy of the model in memory.
+    """
     slab = mmap.mmap(-1, max(size_bytes, 1), mmap.MAP_PRIVATE)
     for advice in (_MADV_WIPEONFORK, mmap.MADV_HUGEPAGE):
         with contextlib.suppress(OSError):

@@ -1,4 +1,4 @@
-"""The publisher as a trainer sees it: plain calls, over an event loop of its own."""
+"""This module is the trainer's API: blocking calls that run on the publisher's own event loop."""
 
 import asyncio
 import contextlib
@@ -54,7 +54,7 @@ from weightrelay.storage.keeping import Keeper
 
 T = TypeVar("T")
 V = TypeVar("V", bound=Version | None)
-_OPENING = 0  # the number of the ranks' first call
+_OPENING = 0  # This is the number of the ranks' first call, which opens the publisher.
 
 
 _OnEnd = Callable[[asyncio.Task[T]], None]
@@ -62,10 +62,13 @@ _Work = Callable[[Tensors], Awaitable[T]]
 
 
 class Publisher:
-    """Opening one fences off any other: from then on, only this one can commit. If the other
-    had not closed, a warning names it.
+    """Publishes a trainer's weights as versions of a cluster.
 
-    A sharded trainer opens one in each process, with `ranks`, and makes every call on all of them.
+    Opening a publisher fences off every earlier publisher, so that only the new one can commit. If
+    the previous publisher had not closed, a warning names it.
+
+    A sharded trainer opens a publisher in each process, with `ranks`, and makes every call on all
+    of them.
     """
 
     def __init__(
@@ -75,25 +78,32 @@ class Publisher:
         ranks: Ranks = ALONE,
         threads: int | None = None,
         after_rollback: int | None = None,
-        # This admits a model with the trainer's own code on the way to its logits. It is off since
-        # no engine runs that code. Turn it on if the code changes no logits beyond rounding, as a
-        # value head or a fused kernel doesn't. See journal/own-code.md.
+        # This allows a model whose forward pass runs the trainer's own code. It is off because no
+        # engine runs that code. Turn it on if the code changes no logits beyond rounding, which is
+        # true of a value head or a fused kernel. See journal/own-code.md.
         engines_compute_the_same: bool = False,
-        # With a snapshot, `submit` waits only for a copy, but holds a second copy of the rank's
-        # share. None takes one if the host has memory to spare. See journal/snapshots.md.
+        # With a snapshot, `submit` blocks only for a copy, but the rank needs memory for a second
+        # copy of its share. None takes a snapshot if the host has memory to spare. See
+        # journal/snapshots.md.
         snapshot: bool | None = None,
     ) -> None:
-        """After a rollback it raises Fenced, unless `after_rollback` is the number that the
-        rollback printed. Say that only once the trainer has loaded a good checkpoint."""
+        """Opens the publisher, and takes the fence.
+
+        After a rollback this raises Fenced, unless `after_rollback` is the number that the rollback
+        printed. Pass that number only once the trainer has loaded a good checkpoint.
+        """
         self._cluster, self._config = load_cluster(config), Path(config).resolve()
         self._allows_own_code, self._meter = engines_compute_the_same, Meter()
         self._resources = contextlib.AsyncExitStack()
         self._one_at_a_time, self._keeping = asyncio.Lock(), asyncio.Lock()
-        self._calls = itertools.count(1, 3)  # Each has three parts, and is counted in one step.
-        self._calling = threading.RLock()  # held by whichever thread is giving the loop work
+        # Each call uses three consecutive numbers, one for each phase, and reserves them
+        # atomically.
+        self._calls = itertools.count(1, 3)
+        self._calling = threading.RLock()  # The thread that is giving the loop work holds this.
         self._is_closing = self._is_closed = False
-        self._exchanged: threading.Event | None = None  # set once the last collectives are over
-        self._intake: Intake | None = None  # of the stream that the caller is being asked for
+        # This event is set once the last call's collectives have finished.
+        self._exchanged: threading.Event | None = None
+        self._intake: Intake | None = None  # This is set while the caller's stream is being read.
         self._may_snapshot = snapshot is not False
         self._pid = os.getpid()  # A forked child has the loop, but not its thread.
         self._loop = PublisherLoop()
@@ -115,8 +125,10 @@ class Publisher:
 
     @property
     def runs(self) -> Set[int]:
-        """The `run` of each version that it may have published, also in a call that was Uncertain.
-        The set grows with later calls."""
+        """Returns the `run` of each version that this publisher may have published.
+
+        The set includes the calls that raised Uncertain, and it grows with later calls.
+        """
         return self._role.runs
 
     def resume(
@@ -129,11 +141,11 @@ class Publisher:
     ) -> None:
         """Hands over the checkpoint that the trainer has just loaded, before any step changes it.
 
-        A delta is coded against the last version, which the next `publish` would otherwise fetch
-        whole. Of whatever matches a version that is still kept, only the deltas since are fetched.
-        Weights that match nothing cost time, and no more. Nothing is published.
+        A delta is coded against the last version, which the next `publish` would otherwise download
+        in full. For any chunk that matches a version that the stores still keep, only the later
+        deltas are downloaded. Weights that match nothing only cost time. Nothing is published.
 
-        Give the `dtype`, `merge_lora` and `quantize` that `publish` is given.
+        Pass the same `dtype`, `merge_lora` and `quantize` as to `publish`.
         """
 
         def prepare() -> _Work[None]:
@@ -144,8 +156,9 @@ class Publisher:
 
     # `Options` explains why `keyframe`, `new_layout`, `keep_files`, `quantize` (its `scheme`) and
     # `begins_run` are off.
-    # `merge_lora` serves engines and readers that take no adapter, and spares the others its work.
-    # It is off since the sums need FP32, whose deltas are far larger. See journal/lora.md.
+    # `merge_lora` supports engines and readers that can't take an adapter, and saves other engines
+    # the adapter's work. It is off because the merged weights need FP32, whose deltas are far
+    # larger. See journal/lora.md.
     def publish(
         self,
         weights: Model,
@@ -161,38 +174,44 @@ class Publisher:
         quantize: Quantize = None,
         begins_run: bool | None = None,
     ) -> Version:
-        """Returns once the version is safe on two machines and committed.
+        """Publishes a version, and returns once it is durable on two machines and committed.
 
-        If it raises, nothing was published, unless the error is Uncertain. Either way the next call
-        carries on, except after Fenced. `step` and `labels` are only recorded: the log numbers
-        the versions. Several ranks must give the same `step`, and a new one whenever the weights
-        have changed. Otherwise rank 0's options count.
+        If the call raises an error, nothing was published, unless the error is Uncertain. Either
+        way the next call works as usual, except after Fenced. `step` and `labels` are only
+        recorded, and the log numbers the versions. All ranks must give the same `step`, and a new
+        `step` whenever the weights have changed. For the other options, rank 0's values count.
 
-        `weights` may be a stream: an iterable of `(name, tensor)`, or of lists or dicts of those.
-        Each may be freed as soon as the next is asked for. If every rank gets every tensor, give
-        `Replicated(stream)`. A stream that raises, repeats a name or lacks one raises BadWeights.
+        `weights` may be a stream: an iterable of `(name, tensor)` pairs, or of lists or dicts of
+        such pairs. Each tensor may be freed as soon as the next item is requested. If every rank
+        gets every tensor, pass `Replicated(stream)`. The call raises BadWeights if the stream
+        raises an error, repeats a name or lacks a tensor.
 
-        `files` are the model's configuration, tokenizer and so on, as bytes by name or as a Hugging
-        Face folder. By default a version keeps the last one's, and with `files={}` it has none.
+        `files` are the model's configuration, tokenizer and so on, given as bytes by name or as a
+        Hugging Face folder. By default a version keeps the previous version's files, and with
+        `files={}` it has none.
 
         A call that drops tensors, or changes their shapes or dtypes, raises BadWeights unless it
-        says `new_layout`. The old files are then left out, unless it says `keep_files` too.
+        sets `new_layout`. The old files are then left out, unless it sets `keep_files` too.
 
-        `dtype` is what floating weights are published as: one for all, or by patterns of names,
-        like `{"*.router.*": None, "*": torch.bfloat16}`. A module's buffers, the layers that it
-        keeps in FP32, and a quantised model's scales keep their own, unless a pattern names them.
+        `dtype` is the dtype in which floating-point weights are published. It is one dtype for all,
+        or a mapping from patterns of names, like `{"*.router.*": None, "*": torch.bfloat16}`. A
+        module's buffers, the layers that it keeps in FP32, and a quantised model's scales keep
+        their own dtype, unless a pattern names them.
 
-        A PEFT model goes out as its base and its adapter, or with `merge_lora` as their sum, by
-        default in FP32. The adapter keeps its dtype, unless a pattern such as `"*lora_*"` names it.
+        A PEFT model is published as its base and its adapter. With `merge_lora` it is published as
+        their sum, by default in FP32. The adapter keeps its dtype, unless a pattern such as
+        `"*lora_*"` names it.
 
-        With `quantize="fp8_block"`, the layers' projections then become FP8, with a scale for each
-        block of 128 by 128, and config.json says so. It too may be given by patterns of names.
-        `"fp8_block_ue8m0"` makes the scales powers of two, which Blackwell's DeepGEMM needs.
+        With `quantize="fp8_block"`, the layers' projections are then converted to FP8, with a scale
+        for each block of 128 by 128, and config.json says so. `quantize` too may be a mapping from
+        patterns of names. `"fp8_block_ue8m0"` makes the scales powers of two, which Blackwell's
+        DeepGEMM needs.
 
-        Workers serve up to 3 versions behind. If one of those has other weights of this step or a
-        later one, as after a resume, the weights are published up to 3 more times, so that after
-        the call no worker serves it. With `begins_run`, that is done whatever the steps say.
-        So it is in a process's first call, unless that has arrays and says `begins_run=False`.
+        Workers serve up to 3 versions behind the head. After a resume, one of those versions may
+        hold other weights of this step or a later step. The call then publishes its weights up to 3
+        more times, so that no worker serves that version afterwards. With `begins_run` it does so
+        whatever the steps say. A process's first call behaves as if `begins_run` were set, unless
+        its weights are arrays and it passes `begins_run=False`.
         """
         options = Options(recorded(labels), keyframe, None, new_layout, keep_files)
         options = replace(options, begins_run=begins_run)
@@ -215,17 +234,19 @@ class Publisher:
         begins_run: bool | None = None,
         if_changed: bool = False,
     ) -> Future[Version]:
-        """`publish`, but it returns as soon as the tensors may be changed again.
+        """Publishes like `publish`, but returns as soon as the tensors may be changed again.
 
-        That is once they are copied, or without a snapshot once they are coded.
-        The future has the version, or whatever `publish` would have raised, which is logged too.
-        Versions are published in order: the next call, and `close`, wait for this one to finish.
+        That is once the tensors are copied to a snapshot, or without a snapshot once they are
+        coded.
 
-        With `if_changed`, weights that this publisher has just published make no new version.
+        The future holds the version, or the error that `publish` would have raised, which is also
+        logged. Versions are published in order: the next call, and `close`, wait for this call to
+        finish. With `if_changed`, weights that this publisher has just published make no new
+        version.
         """
         options = Options(recorded(labels), keyframe, None, new_layout, keep_files)
         options = replace(options, begins_run=begins_run, if_changed=if_changed)
-        # It must not agree to be cancelled, since the commit may be on its way.
+        # The future must refuse to be cancelled, since the commit may already be in flight.
         outcome, is_done = Future[Version](), threading.Event()
         outcome.set_running_or_notify_cancel()
         outcome.add_done_callback(lambda _: is_done.set())
@@ -235,25 +256,28 @@ class Publisher:
         return outcome
 
     def keep(self, version: int) -> None:
-        """Keeps the version of this number until it is let go, as `weightrelay keep` does.
+        """Keeps a version until it is let go, as `weightrelay keep` does.
 
-        It returns once that is safe on two machines. It raises Missing if the version has gone,
-        NoSpace if it would leave publishing no room, and Uncertain if it must be asked again.
-        Unlike the other calls, this one and `let_go` need only be made on one rank.
+        The call returns once the keep is durable on two machines. It raises Missing if the version
+        is gone, NoSpace if the keep would leave no room for publishing, and Uncertain if the call
+        must be repeated. Unlike the other calls, `keep` and `let_go` need to be made on only one
+        rank.
         """
         self._run_alone(partial(self._keeper.keep, version))
 
     def let_go(self, version: int) -> None:
-        """Undoes `keep`. A version that is not among the recent ones is deleted for good."""
+        """Undoes `keep`. The version is deleted for good, unless it is among the recent ones."""
         self._run_alone(partial(self._keeper.let_go, version))
 
     def close(self) -> None:
-        """Waits for the version that is on its way. The end of the process does so too."""
+        """Waits for any version in progress, and closes. This also happens at process exit."""
         if os.getpid() != self._pid:
             return
         self._is_closing = True
         with self._calling:
-            if self._intake:  # A signal's handler has interrupted it, so it can't go on meanwhile.
+            # A signal handler has interrupted the stream, which can't go on until the handler
+            # returns.
+            if self._intake:
                 self._intake.end(closed())
             try:
                 if not self._is_closed:
@@ -261,7 +285,8 @@ class Publisher:
                     self._is_closed = True
                 self._loop.call_soon_threadsafe(self._stop.set)
             except (RuntimeError, BadConfig):
-                if not self._is_closed:  # Else an earlier call, or a handler's, closed the loop.
+                # Otherwise an earlier call, or a signal handler, has already closed the loop.
+                if not self._is_closed:
                     raise
             self._stopped.wait()
 
@@ -281,7 +306,7 @@ class Publisher:
         options: Options,
         on_end: _OnEnd[Version] | None,
     ) -> Job[Version]:
-        """Without `on_end`, the caller waits for the job, so a snapshot would gain nothing."""
+        """Starts a publish. Without `on_end` the caller waits, so no snapshot is taken."""
 
         def prepare() -> _Work[Version]:
             given = replace(
@@ -330,7 +355,8 @@ class Publisher:
             return self._hand_over(weights, form, prepare, on_end, snapshots)
 
     def _run_alone(self, work: Callable[[], Awaitable[object]]) -> None:
-        """It waits for the calls before it, but of later ones only `close` waits for it."""
+        """Runs work on this rank alone, after all earlier calls. No later publish waits for the
+        work, but `close` does."""
 
         async def in_turn() -> None:
             async with self._one_at_a_time:
@@ -361,10 +387,10 @@ class Publisher:
         on_end: _OnEnd[V],
         snapshots: bool,
     ) -> Job[V]:
-        """Returns once the tensors are no longer read."""
+        """Starts a call with the caller's tensors, and returns once they are no longer read."""
         meeting = next(self._calls)
         exchanging, publishing = meeting + 1, meeting + 2
-        due = meeting  # the call that the other ranks are waiting for
+        due = meeting  # the phase that the other ranks are waiting for
         try:
             work, ranks = prepare(), len(self._group.followers) + 1
             exchange = without_collections(
@@ -372,14 +398,14 @@ class Publisher:
             )
             if self._group.followers:
                 due = exchanging
-                # No rank may enter a collective that another stays away from.
+                # The ranks meet first, so that none enters a collective that another will skip.
                 meet = partial(self._group.meet, None, unanimous)
                 self._job(partial(self._group.call, meeting, meet)).run()
                 due = publishing
                 tensors = Timed(self._exchange(exchanging, exchange))
             else:
                 tensors = Timed(exchange())
-        except WeightRelayError as error:  # The other ranks are to hear of it too.
+        except WeightRelayError as error:  # The other ranks must get the error too.
             job: Job[V] = self._call(due, partial(_fail, error))
             job.start(on_end)
             self._check_left_collectives()
@@ -391,15 +417,15 @@ class Publisher:
 
         job = self._call(publishing, work_on_them, tensors.stuck_s)
         try:
-            # A call that fails early never reads them.
+            # A call that fails early never reads the tensors, so its end releases them.
             job.start(on_end, lambda _: tensors.released.set())
             tensors.released.wait()
         except BaseException:  # a KeyboardInterrupt
-            try:  # Nothing may be called before this, or a second signal could raise there.
+            try:  # Call nothing before this, or a second signal could raise an error there.
                 self._loop.call_soon_threadsafe(job.cancel)
-            except RuntimeError:  # A signal's handler has called `close`.
+            except RuntimeError:  # A signal handler has called `close`.
                 pass
-            else:  # Its threads are still reading, and the caller may free the tensors next.
+            else:  # The job's threads are still reading, and the caller may free the tensors next.
                 job.ended.wait()
             raise
         return job
@@ -413,16 +439,17 @@ class Publisher:
         snapshots: bool,
         reads_once: bool,
     ) -> Job[V]:
-        """Read a stream on the caller's thread, which has its device and its process groups."""
+        """Reads a stream on the caller's thread, which has its device and process groups."""
         due = meeting = next(self._calls)
         pairs = self._streams.pairs_of(weights)
-        dtype = dict(dtype) if isinstance(dtype, Mapping) else dtype  # It is read after `submit`.
+        # A mapping is copied, because it is read after `submit` has returned.
+        dtype = dict(dtype) if isinstance(dtype, Mapping) else dtype
         try:
             work, _ = prepare(), rules_of(dtype)
             due = meeting + 2
             how = {"may_expect": reads_once, "snapshots": snapshots}
             intake = self._job(partial(self._streams.begin, meeting, dtype, pairs, **how)).run()
-        except WeightRelayError as error:  # The other ranks are to hear of it too.
+        except WeightRelayError as error:  # The other ranks must get the error too.
             job: Job[V] = self._call(due, partial(_fail, error))
             job.start(on_end)
             return job
@@ -434,20 +461,22 @@ class Publisher:
             self._intake = None
         except BaseException:  # a KeyboardInterrupt
             self._intake = None
-            try:  # Nothing may be called before this, or a second signal could raise there.
+            try:  # Call nothing before this, or a second signal could raise an error there.
                 self._loop.call_soon_threadsafe(job.cancel)
-            except RuntimeError:  # A signal's handler has called `close`.
+            except RuntimeError:  # A signal handler has called `close`.
                 pass
-            else:  # Its threads may be reading a lent tensor, which the caller may free next.
+            else:
+                # The job's threads may be reading a tensor in place, which the caller may free
+                # next.
                 job.ended.wait()
             raise
         return job
 
     def _exchange(self, number: int, exchange: Callable[[], Tensors]) -> Tensors:
-        """Nothing can end a collective, so they run on a thread that can be left in one."""
+        """Runs torch's collectives on a daemon thread, since a collective can't be cancelled."""
         made = Future[Tensors]()
         made.set_running_or_notify_cancel()
-        exchanged = threading.Event()  # `made` can't be kept, as it would keep the tensors.
+        exchanged = threading.Event()  # Keeping `made` itself would keep the tensors alive.
         made.add_done_callback(lambda _: exchanged.set())
 
         def run() -> None:
@@ -468,12 +497,15 @@ class Publisher:
             self._exchanged = exchanged
             threading.Thread(target=run, name="weightrelay-exchange", daemon=True).start()
             self._job(partial(self._group.call, number, meet)).run()
-        finally:  # Another rank may have failed after its last collective, and before this one's.
+        finally:
+            # Another rank may have failed after its last collective, and before this rank finished
+            # its own.
             exchanged.wait(self._cluster.settings.publish_timeout_s / 2)
         return made.result()
 
     def _check_left_collectives(self) -> None:
-        """It isn't left to a future, as the trainer must not go on to a collective of its own."""
+        """Raises BadConfig if this rank is stuck in a collective. The error is raised at once and
+        not through a future, because the trainer must not go on to a collective of its own."""
         if self._exchanged and not self._exchanged.is_set():
             raise BadConfig(
                 "a rank has failed among torch's collectives, and this one is left in one: restart"
@@ -481,15 +513,19 @@ class Publisher:
             )
 
     def _resources_of(self, ranks: Ranks) -> contextlib.AsyncExitStack:
-        """What the loop's thread closes if this publisher is dropped. A rank listens for the
-        others, and the garbage collector would end that in any order. So none may refer to it."""
+        """Returns the resources that the loop's thread closes if this publisher is dropped.
+
+        A rank listens for the other ranks, and the garbage collector would tear that down in an
+        arbitrary order. None of the resources may refer to the publisher, or it would never be
+        dropped.
+        """
         if ranks.count == 1:
             return contextlib.AsyncExitStack()
         weakref.finalize(self, _ask_to_stop, self._loop, self._stop).atexit = False
         return self._resources
 
     def _close_at_exit(self) -> None:
-        """A daemon thread that is stuck in a call must not keep the process alive."""
+        """Closes at process exit, but gives up if a daemon thread is stuck in a call."""
         timeout_s = self._cluster.settings.publish_timeout_s
         if os.getpid() == self._pid and self._calling.acquire(timeout=timeout_s):
             try:
@@ -522,7 +558,8 @@ class Publisher:
 
     def _measured(self, work: Callable[[], Awaitable[V]]) -> Job[V]:
         async def call() -> V:
-            await self._keys.renew_now()  # So no key that was replaced before the call signs it.
+            # A key that was replaced before the call must not sign it.
+            await self._keys.renew_now()
             return await work()
 
         return self._job(partial(self._meter.measured, call))
@@ -541,7 +578,7 @@ async def _close_keeper(keeper: Keeper, keeping: asyncio.Lock) -> None:
 
 
 def _ask_to_stop(loop: asyncio.AbstractEventLoop, stop: asyncio.Event) -> None:
-    with contextlib.suppress(RuntimeError):  # It has been closed.
+    with contextlib.suppress(RuntimeError):  # The loop is already closed.
         loop.call_soon_threadsafe(stop.set)
 
 
@@ -569,8 +606,8 @@ def _close_all() -> None:
 
 
 _PUBLISHERS = weakref.WeakSet[Publisher]()
-# Python shuts thread pools down through this hook, before `atexit` and before it joins threads. So
-# no other hook comes early enough to finish a version.
+# Python shuts thread pools down through this hook, before `atexit` runs and before it joins
+# threads. So no other hook runs early enough to finish a version.
 threading._register_atexit(_close_all)  # type: ignore[attr-defined]
 
 

@@ -1,9 +1,10 @@
-"""Which dtype each tensor is published as, and the rounding to it.
+"""This module chooses the dtype in which each tensor is published, and rounds to that dtype.
 
 `dtype=torch.bfloat16` is meant for FP32 master weights. A quantised model's scales are FP32 too,
-but rounding one changes every weight that it scales. So a scale keeps its dtype, unless the caller
-names it. No format marks its scales, so in a quantised model all but plain weights and biases are
-taken for scales. A tensor that is wrongly taken for one is merely published exactly.
+but rounding a scale changes every weight that it applies to. So a scale keeps its dtype, unless the
+caller names it. No format marks its scales, so in a quantised model every tensor but the plain
+weights and biases is treated as a scale. A tensor that is mistaken for a scale is merely published
+without rounding.
 """
 
 import re
@@ -20,9 +21,9 @@ from weightrelay.weights.arrays import numpy_dtype
 from weightrelay.weights.dtypes import DTYPES, DType
 from weightrelay.weights.layout import Tensor
 
-FP4_PAIRS = "float4_e2m1fn_x2"  # Torch counts two of safetensors' elements as one.
+FP4_PAIRS = "float4_e2m1fn_x2"  # One of torch's elements is two of safetensors' elements.
 _BY_ARRAY_NAME = {dtype.array_name: dtype for dtype in DTYPES.values()} | {FP4_PAIRS: DTYPES["F4"]}
-# Narrower floats mean something only with their scales, so they are neither cast nor cast to.
+# Floats narrower than 16 bits are meaningless without their scales, so no cast reads or makes them.
 _CASTABLE = {it.array_name: it for it in DTYPES.values() if it.exponent_bits and it.bits >= 16}
 
 _ALWAYS_A_SCALE = re.compile(r"(^|[._])(weight|input|q|k|v|kv|prob)_scale|scale_inv")
@@ -30,7 +31,8 @@ _SCALE_IF_QUANTISED = re.compile(r"scal(e|ing)|amax|absmax|zero_?point", re.IGNO
 _INDEX = re.compile(r"(_ids|_index|tid2eid)$")
 _PLAIN = ("weight", "bias")
 
-Rules = tuple[tuple[str, DType | None], ...]  # patterns of names, and what each is cast to
+# Each rule is a pattern of names, and the dtype to which matching tensors are cast.
+Rules = tuple[tuple[str, DType | None], ...]
 
 
 class Cast:
@@ -49,7 +51,7 @@ class Cast:
         return next((to for _, to in fitting), None) or own
 
     def is_by_default(self, name: str) -> bool:
-        """Whether the tensor is cast, and would not be if it were known to be a scale."""
+        """Says whether the tensor is cast, but would not be if it were known to be a scale."""
         is_named = any(_singles_out(pattern, name) for pattern, _ in self._rules)
         return not is_named and self.of(name) != self._own[name]
 
@@ -59,14 +61,15 @@ def casts_to_fp16(wanted: object) -> bool:
 
 
 def find_scales(tensors: Sequence[Tensor]) -> set[str]:
-    """The names of the tensors that may say what a quantised tensor's numbers mean."""
+    """Returns the names of the tensors that may be needed to dequantise another tensor."""
     names = {tensor.name for tensor in tensors}
     if not (quantised := {tensor.name for tensor in tensors if is_quantised(tensor)}):
         return set(filter(_ALWAYS_A_SCALE.search, names))
     layers = {name.rpartition(".")[0] for name in quantised}
 
     def is_plain(name: str) -> bool:
-        """A weight or bias, but not of a part of a quantised layer, as a codebook may be."""
+        """Says whether this is an ordinary weight or bias. A codebook inside a quantised layer may
+        also be called `weight`, and doesn't count."""
         layer, _, leaf = name.rpartition(".")
         outer = (layer[: end.start()] for end in re.finditer(r"\.", layer))
         stems = (name[: end.start()] for end in re.finditer(r"[._]", name))
@@ -81,7 +84,8 @@ def find_scales(tensors: Sequence[Tensor]) -> set[str]:
 
 
 def is_quantised(tensor: Tensor) -> bool:
-    """Wide integers may be packed weights, unless they are plainly counters or indexes."""
+    """Says whether a tensor may hold quantised weights. Wide integers may be packed weights, so
+    they count unless they are plainly counters or indexes."""
     name, dtype = tensor.name, tensor.dtype
     if dtype.array_name in _CASTABLE or dtype.name in ("BOOL", "C64") or name == CONFIG_TENSOR:
         return False
@@ -92,7 +96,8 @@ def is_quantised(tensor: Tensor) -> bool:
 
 
 def _singles_out(pattern: str, name: str) -> bool:
-    """By being about scales or LoRA, or by ending in its own name, as "*.norm.weight" does."""
+    """Says whether a pattern names this tensor on purpose. Such a pattern mentions scales or LoRA,
+    or ends in the tensor's own name, as "*.norm.weight" does."""
     parts = name.split(".")
     own_name = ".".join(parts[-2 if parts[-1] in _PLAIN else -1 :])
     is_about_it = pattern.endswith(own_name) or _SCALE_IF_QUANTISED.search(pattern)
@@ -100,12 +105,13 @@ def _singles_out(pattern: str, name: str) -> bool:
 
 
 def convert(source: npt.NDArray[Any], out: npt.NDArray[Any]) -> None:
-    """Rounds as torch does, but on this thread alone. See journal/trainers.md."""
-    if source.dtype == out.dtype:  # As integers, through which no NaN is ever quieted.
+    """Casts with the same rounding as torch, but on this thread alone. See journal/trainers.md."""
+    # Copy as integers, which never turns a signalling NaN into a quiet NaN.
+    if source.dtype == out.dtype:
         np.copyto(out.view(f"i{out.itemsize}"), source.view(f"i{out.itemsize}"))
         return
     with np.errstate(all="ignore"):
-        # torch goes by way of FP32, so it rounds FP64 twice.
+        # torch converts by way of FP32, so it rounds FP64 twice, and this does the same.
         np.copyto(out, source.astype(np.float32, copy=False), casting="unsafe")
 
 
@@ -116,18 +122,19 @@ def dtype_of(name: str, array_name: str) -> DType:
 
 
 def carrier_of(dtype: DType) -> np.dtype[Any]:
-    """What its elements are read as. Those that are packed come as bytes."""
+    """Returns the numpy dtype in which these elements are read: bytes, if they are packed."""
     return numpy_dtype(dtype) if dtype.array_name else np.dtype(np.uint8)
 
 
 def rules_of(wanted: object) -> Rules:
-    """`wanted` is a dtype, None, or either by patterns of names. The first that fits counts."""
+    """Parses `dtype=` into rules. It is a dtype, None, or a mapping from patterns of names to
+    either. The first pattern that matches a name applies."""
     rules = wanted if isinstance(wanted, Mapping) else {"*": wanted}
     return tuple((pattern, _target(dtype)) for pattern, dtype in rules.items())
 
 
 def _target(dtype: object) -> DType | None:
-    """From torch's, numpy's, or a name."""
+    """Parses a torch dtype, a numpy dtype or a dtype's name."""
     if dtype is None:
         return None
     name = getattr(dtype, "__name__", str(dtype)).removeprefix("torch.")

@@ -1,4 +1,4 @@
-"""Coded chunks as they pass from the kernel to a piece, perhaps by way of another rank."""
+"""This module holds coded chunks between the coding kernel and a piece, on one rank or two."""
 
 from collections.abc import Iterable, Iterator
 
@@ -12,11 +12,11 @@ _SIZE = np.dtype("<u4")
 
 
 class Codings(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """Those of consecutive chunks, or edges. Each field has theirs end to end."""
+    """Holds the codings of consecutive chunks or edges. Each field has their values end to end."""
 
     first: int
     body: memoryview
-    table: bytes  # of sizes
+    table: bytes  # the size of each coding
     hashes: bytes
 
     @classmethod
@@ -32,7 +32,7 @@ class Codings(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return np.frombuffer(self.table, _SIZE).astype(np.int64)
 
     def split(self, runs: Iterable[range]) -> Iterator["Codings"]:
-        """Deals the rows out in order, and numbers them as these runs do. The body isn't copied."""
+        """Splits the rows in order among `runs`, which renumber them. The body isn't copied."""
         edges_bytes, stop = np.append(0, self.sizes_bytes.cumsum()), 0
         for run in runs:
             start, stop = stop, stop + len(run)

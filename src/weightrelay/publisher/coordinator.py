@@ -1,4 +1,8 @@
-"""Rank 0's dealings with all the ranks, itself among them: what each holds, and its orders."""
+"""This module lets rank 0 direct all the ranks, including itself.
+
+Each rank sends an *offer*, which lists its *holdings*: the tensors, or rows of tensors, that it
+has. Rank 0 then sends each rank *orders*, and waits for the replies.
+"""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
@@ -39,27 +43,31 @@ T = TypeVar("T")
 
 class Sealed(NamedTuple):
     pieces: list[PieceInfo]
-    hashes: bytes  # of every chunk
-    changed_bytes: int  # of weights, in elements that changed
+    hashes: bytes  # the hashes of all the chunks
+    changed_bytes: int  # the total size of the weights' elements that changed
 
 
 class Coordinator:
     def __init__(self, group: Group, share: Share) -> None:
         self._group, self._share = group, share
-        self._given: list[list[Holding]] = []  # by rank, in the last offers that were accepted
-        self._offered: list[list[Holding]] = []  # the same, with each statistic once
-        self.layout = Layout([])  # of those
-        self._shared: list[list[Holding]] = []  # those that another rank has too
+        # These are each rank's holdings, from the last offers that were accepted.
+        self._given: list[list[Holding]] = []
+        # This is `_given`, with each statistic on one rank only.
+        self._offered: list[list[Holding]] = []
+        self.layout = Layout([])  # the layout of `_offered`
+        self._shared: list[list[Holding]] = []  # the holdings that another rank has too
         self._borders = Borders([])
-        self._holdings: list[list[Holding]] = []  # the same, and rank 0's files
-        self._plans: dict[bool, Plan] = {}  # for those holdings: a delta's and a keyframe's
+        self._holdings: list[list[Holding]] = []  # `_offered`, plus rank 0's files
+        # These are the plans for `_holdings`, keyed by whether the version is a delta.
+        self._plans: dict[bool, Plan] = {}
         self._layout_with_files = self.layout
-        # What every rank is known to have been told.
+        # Every rank is known to have received these, so they need not be sent again.
         self._told_shared: list[list[Holding]] | None = None
         self._told_plan: Plan | None = None
 
     async def collect_offers(self, own: Offer, tensors: Tensors) -> set[int]:
-        """Raises BadWeights unless the ranks agree on the step and on each tensor's shape."""
+        """Collects every rank's offer, and returns the ranks' `members_tag` values. Raises
+        BadWeights unless the ranks agree on the step and on each tensor's shape."""
         offers = [own, *await self._unless_one_fails(self._replies(Offer))]
         for rank, offer in enumerate(offers):
             if offer.moment != own.moment:
@@ -123,9 +131,11 @@ class Coordinator:
         return self._plans[delta]
 
     async def recall(self, base: Entry | None, checkpoint: Tensors | None = None) -> int:
-        """Raises Missing unless each rank then holds the base's bits of its own chunks. With a
-        checkpoint, every rank starts from the tensors that it was given, and their fingerprint
-        is returned."""
+        """Has every rank bring its own chunks of the base to version `base`.
+
+        Raises Missing if any rank can't. With a `checkpoint`, every rank starts from the tensors
+        that it was given, and the result is the fingerprint of those tensors.
+        """
         plan = self._plans.get(base is not None) or await in_thread(None, self.plan, base)
         is_known, self._told_plan = plan is self._told_plan, None
         orders = [
@@ -150,7 +160,10 @@ class Coordinator:
     async def upload(
         self, attempt: Attempt, tensors: Tensors, then: Callable[[Sealed], Awaitable[T]]
     ) -> T:
-        """Returns once every piece is on two stores. `then` may run before the last ones are."""
+        """Has every rank code and upload its chunks, and returns once each piece is on two stores.
+
+        `then` is called once all the pieces are sealed, which may be before the last are stored.
+        """
         orders = [Upload(attempt) for _ in self._group.followers]
         sealed, results = asyncio.Future[Uploaded](), list[T]()
 
@@ -167,7 +180,7 @@ class Coordinator:
         await self._unless_one_fails(both())
         return results[0]
 
-    # The followers.
+    # These methods exchange messages with the followers.
 
     async def _order(
         self,
@@ -175,7 +188,7 @@ class Coordinator:
         obey: Callable[[], Awaitable[T]],
         kind: type[T],
     ) -> list[T]:
-        """Sends each follower its order, and does its own part. Returns every rank's reply."""
+        """Sends each follower its order, does rank 0's part, and returns every rank's reply."""
 
         async def everywhere() -> list[T]:
             ranked = zip(self._group.followers, orders, strict=True)
@@ -197,12 +210,13 @@ class Coordinator:
 
         try:
             return await first_of(work, failure())
-        except Uncertain as error:  # This rank knows that it has not committed.
+        except Uncertain as error:  # Rank 0 knows that it has not committed.
             raise Unavailable(str(error)) from None
 
 
 def _check_scales(layout: Layout, holdings: list[list[Holding]]) -> None:
-    """A rank can't tell that a tensor is a scale if another rank has the quantised weight."""
+    """Raises BadWeights if a rank would round a scale by default. A rank can't tell by itself that
+    a tensor is a scale if another rank has the quantised weight."""
     if not any(it.is_cast_by_default for held in holdings for it in held):
         return
     scales = find_scales(layout.tensors)

@@ -1,8 +1,8 @@
-"""Makes a version's files describe the live model, while the trainer still waits.
+"""This module corrects a version's files to describe the live model, while the trainer waits.
 
-The correction reads the model's layers, so it must come before `submit` returns. But a version's
-files may have to be fetched from the stores. So the files that it will most likely have are
-corrected at once, and the trainer waits for the stores only if those are unknown.
+The correction reads the model's layers, so it must finish before `submit` returns. But a version's
+files may have to be fetched from the stores. So the files that the version will most likely have
+are corrected at once, and the trainer waits for the stores only if those files are unknown.
 """
 
 from weightrelay.errors import BadWeights, Unavailable
@@ -19,7 +19,7 @@ class Corrections:
         self._corrected: Files | BadWeights = {}
 
     async def ahead(self, last: Files | None) -> None:
-        """Correct the files that the call gives, or else the `last` version's if they are known."""
+        """Corrects the files that the call gives, or else the `last` version's, if known."""
         self._guess = last if self._given is None else self._given
         if self._correct and self._guess is not None:
             try:

@@ -1,4 +1,4 @@
-"""What a rank offers to publish, as it follows from its tensors' names, dtypes and shapes."""
+"""This module derives a rank's holdings from its tensors' names, dtypes and shapes."""
 
 import math
 from functools import lru_cache
@@ -11,16 +11,17 @@ from weightrelay.publisher.casting import Cast, Rules, carrier_of, dtype_of
 from weightrelay.publisher.ranks.ownership import Holding
 from weightrelay.weights.layout import FILE_PREFIX, Column, Tensor
 
-Kind = tuple[str, tuple[int, ...], tuple[int, int] | None]  # dtype, shape, start and total of Rows
+# A kind is a tensor's dtype and shape, and for `Rows` their start and total.
+Kind = tuple[str, tuple[int, ...], tuple[int, int] | None]
 
 
 class Description(NamedTuple):
-    """A tensor's number is its position in `holdings` and `starts_bytes`."""
+    """Describes a rank's tensors. A tensor's number indexes `holdings` and `starts_bytes`."""
 
     numbers: dict[str, int]
     holdings: list[Holding]
-    starts_bytes: Column  # within the whole tensor
-    casts: list[int]  # the tensors that aren't published as they are
+    starts_bytes: Column  # where the rank's rows start within each whole tensor
+    casts: list[int]  # the numbers of the tensors that are cast
 
 
 def describe_kinds(kinds: dict[str, Kind], rules: Rules, scales: frozenset[str]) -> Description:
@@ -70,8 +71,8 @@ def describe(
 def _place_rows(
     name: str, shape: tuple[int, ...], start: int, total: int
 ) -> tuple[tuple[int, ...], tuple[int, int]]:
-    """The whole tensor's shape, and where rows of this shape start and stop in it."""
-    # A rank that is left no rows may well count its start beyond the end.
+    """Returns the whole tensor's shape, and where rows of this shape start and stop in it."""
+    # A rank that has no rows may report a start beyond the end.
     if not shape or start < 0 or total < 0 or (shape[0] and start + shape[0] > total):
         raise BadWeights(
             f"{name!r} has the shape {shape}, which doesn't fit from row {start} of"

@@ -1,4 +1,7 @@
-"""Chunks, or runs of bytes within chunks, as a table with no Python object for any row."""
+"""An extent is a chunk, or a range of bytes in a chunk.
+
+Extents are held as a table of arrays, so that no row needs a Python object.
+"""
 
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -9,13 +12,13 @@ import numpy.typing as npt
 from weightrelay.codec.placement import MAX_SPAN_CHUNKS
 from weightrelay.weights.layout import Column, Layout
 
-Selection = slice | Column | npt.NDArray[np.bool_]  # of a table's rows
+Selection = slice | Column | npt.NDArray[np.bool_]  # This selects some of a table's rows.
 
 
 @dataclass(frozen=True, slots=True, eq=False)
 class Extents:
     layout: Layout
-    chunks: Column  # the one that each row lies in
+    chunks: Column  # the chunk that each row lies in
     offsets_bytes: Column  # within that chunk
     sizes_bytes: Column
 
@@ -33,7 +36,7 @@ class Extents:
         )
 
     def __iter__(self) -> Iterator[tuple[str, int, int]]:
-        """The name of each row's tensor, its offset there, and its size."""
+        """Yields each row's tensor name, its offset in that tensor, and its size."""
         offsets, sizes = self.tensor_offsets_bytes.tolist(), self.sizes_bytes.tolist()
         return zip(self.names_of(self.tensors), offsets, sizes, strict=True)
 
@@ -58,7 +61,7 @@ class Extents:
         return [known[number].name for number in tensors.tolist()]
 
     def batches(self, limit_bytes: int, within: slice = slice(None)) -> Iterator[slice]:
-        """Cuts the rows wherever one more would pass the limit."""
+        """Yields slices of the rows, each of at most `limit_bytes` unless it is a single row."""
         first, ends_bytes = within.start or 0, self.sizes_bytes[within].cumsum()
         start, done_bytes = 0, 0
         while start < len(ends_bytes):

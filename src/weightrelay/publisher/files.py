@@ -1,4 +1,7 @@
-"""The model's small files, which travel with a version as byte tensors. See `weights.layout`."""
+"""This module reads a model's small files, which a version carries as tensors of bytes.
+
+See `weights.layout`.
+"""
 
 import json
 import os
@@ -23,11 +26,11 @@ from weightrelay.weights.layout import FILE_PREFIX, TEMPLATES_FOLDER, Column, La
 SmallFiles = Mapping[str, bytes] | str | os.PathLike[str]
 
 _WEIGHTS_NAME = "transformers_weights"  # This setting names a file that no version has.
-# Engines take these in place of a `quantization_config` in config.json.
+# Engines accept these files in place of a `quantization_config` in config.json.
 QUANTIZATION_FILES = ("hf_quant_config.json", "quant_model_description.json")
-# What an engine needs. A checkpoint also holds the optimizer and the trainer's state, which are
-# large or change every step, and perhaps Python code, which nobody should ship unawares. So no
-# pattern leaves a file's kind open.
+# These are the files that an engine needs. A checkpoint also holds the optimizer and the trainer's
+# state, which are large or change at every step, and perhaps Python code, which nobody should
+# publish by accident. So every pattern fixes the file's extension.
 _MODEL_FILES = (
     *QUANTIZATION_FILES,
     "added_tokens.json",
@@ -52,7 +55,7 @@ _MODEL_FILES = (
 def read_files(
     folder: str | os.PathLike[str], read: Callable[[Path], bytes] = Path.read_bytes
 ) -> dict[str, bytes]:
-    """The configuration, tokenizer and chat templates of a Hugging Face folder."""
+    """Reads the configuration, tokenizer and chat templates from a Hugging Face folder."""
     try:
         paths = [p for p in Path(folder).iterdir() if any(map(p.match, _MODEL_FILES))]
         paths += Path(folder).glob(f"{TEMPLATES_FOLDER}/*.jinja")
@@ -64,7 +67,8 @@ def read_files(
 
 
 def contents_of(files: SmallFiles | None) -> dict[str, bytes] | None:
-    """None if no files are given. A folder that happens to have none does not ask for none."""
+    """Returns the files' contents, or None if the call gives no files. A folder without any of the
+    model's files also gives None, and so does not drop the previous version's files."""
     if files is None:
         return None
     if not isinstance(files, Mapping):
@@ -77,7 +81,7 @@ def contents_of(files: SmallFiles | None) -> dict[str, bytes] | None:
 
 
 def without_quantization(files: dict[str, bytes]) -> dict[str, bytes]:
-    """The files of a quantised release, as they would be for its dequantised weights."""
+    """Returns a quantised release's files as they would be for its dequantised weights."""
     files = {name: data for name, data in files.items() if name not in QUANTIZATION_FILES}
     return _without_setting(_without_setting(files, "quantization_config"), _WEIGHTS_NAME)
 
@@ -108,13 +112,14 @@ class WithFiles(Tensors):
 
 
 def _without_weights_name(files: dict[str, bytes]) -> dict[str, bytes]:
-    """Keep only the name that every folder of a version can have, as in an FP8 export."""
+    """Removes the `transformers_weights` setting, unless it names `short_blocks.INDEX_FILE`. That
+    is the only such name that every folder of a version can have, as in an FP8 export."""
     is_ours = short_blocks.is_asked_for(files.get("config.json", b""))
     return files if is_ours else _without_setting(files, _WEIGHTS_NAME)
 
 
 def _without_setting(files: dict[str, bytes], key: str) -> dict[str, bytes]:
-    """In any part of config.json."""
+    """Removes a setting from config.json, at any depth."""
 
     def without(part: dict[str, Any]) -> dict[str, Any]:
         return {name: value for name, value in part.items() if name != key}

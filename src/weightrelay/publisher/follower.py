@@ -1,4 +1,4 @@
-"""A publish on every rank but the first: it offers its tensors, and does as rank 0 says."""
+"""This module runs a publish on every rank but 0: it offers its tensors and obeys rank 0."""
 
 import asyncio
 from typing import NoReturn
@@ -40,13 +40,17 @@ class Follower:
         self._stores = Stores(cluster, client)
         self.share = Share(self._stores, group, client.keys.sign, threads, timeout_s)
         self.runs = self.share.runs
-        self._uploaded: Attempt | None = None  # Until then, rank 0 can't commit.
-        self._is_repeating = False  # a version of this call that is committed, after a resume
-        self._accepted: list[Holding] | None = None  # by rank 0, as far as this rank knows
-        self._elsewhere: tuple[str, ...] = ()  # as it was sent with those
+        # This is the attempt that this rank has finished uploading. Until then, rank 0 can't
+        # commit.
+        self._uploaded: Attempt | None = None
+        # This call has already committed a version, and is repeating it after a resume.
+        self._is_repeating = False
+        # These are the holdings that rank 0 has accepted, as far as this rank knows.
+        self._accepted: list[Holding] | None = None
+        self._elsewhere: tuple[str, ...] = ()  # This was sent to rank 0 together with `_accepted`.
 
     async def open(self, _after_rollback: int | None) -> None:
-        """The log is rank 0's business, so this ends as its opening does."""
+        """Waits for rank 0 to open, and shares its outcome. Only rank 0 uses the log."""
         await self._group.take_part(asyncio.Future[None]())
 
     async def close(self) -> None:

@@ -1,4 +1,4 @@
-"""What this process says of itself to the publishers before and after it."""
+"""This module describes this process for the log, where other publishers can look it up."""
 
 import os
 import socket

@@ -1,4 +1,4 @@
-"""Hands work from the trainer's thread to the publisher's loop, and its outcome back."""
+"""This module passes work from the trainer's thread to the publisher's loop, and results back."""
 
 import asyncio
 import threading
@@ -14,13 +14,14 @@ from weightrelay.runtime.threads import Latch
 
 T = TypeVar("T")
 
-_LOCK_WAIT_S = 1.0  # for the lock of a future that the caller has
+_LOCK_WAIT_S = 1.0  # This limits the wait for a future's lock, which the caller may hold.
 
 
 class Job(Generic[T]):
-    """Work on the loop, for a thread in which a signal's handler may raise at any moment.
+    """Runs work on the loop, for a thread in which a signal handler may raise at any moment.
 
-    It can be cancelled whether or not `start` got as far as the loop, and shares no lock with it.
+    A job can be cancelled whether or not `start` reached the loop, and it shares no lock with the
+    loop.
     """
 
     def __init__(
@@ -38,11 +39,11 @@ class Job(Generic[T]):
 
         try:
             self._loop.call_soon_threadsafe(begin)
-        except RuntimeError:  # A signal's handler has called `close`, at any point of this call.
+        except RuntimeError:  # A signal handler may call `close` at any point of this call.
             raise closed() from None
 
     def cancel(self) -> None:
-        """On the loop."""
+        """Cancels the job. This must run on the loop's thread."""
         if self._task:
             self._task.cancel()
         else:
@@ -56,7 +57,7 @@ class Job(Generic[T]):
         try:
             self.ended.wait()
         except BaseException:  # a KeyboardInterrupt
-            if not self._loop.is_closed():  # A signal's handler may have called `close`.
+            if not self._loop.is_closed():  # A signal handler may have called `close`.
                 self._loop.call_soon_threadsafe(self.cancel)
             raise
         assert self._task
@@ -64,7 +65,8 @@ class Job(Generic[T]):
 
     def _end(self, task: asyncio.Task[T]) -> None:
         if not task.cancelled():
-            task.exception()  # The caller may have left, and asyncio would log it as a bug.
+            # Retrieve the error, since the caller may have left, and asyncio would log it as a bug.
+            task.exception()
         self.ended.set()
 
 
@@ -75,7 +77,8 @@ def closed() -> BadConfig:
 def pass_on(
     outcome: Future[Version], is_done: threading.Event, task: asyncio.Task[Version]
 ) -> None:
-    """On a thread that can be left behind, as an interrupted caller may hold the future's lock."""
+    """Copies the task's result or error to the caller's future. It does so on a thread that can be
+    abandoned, because an interrupted caller may still hold the future's lock."""
     try:
         settle: Callable[[], None] = partial(outcome.set_result, task.result())
     except BaseException as error:
@@ -84,8 +87,10 @@ def pass_on(
     settling = threading.Thread(target=settle, name="weightrelay-outcome", daemon=True)
     try:
         settling.start()
-    except RuntimeError:  # No thread is to be had.
+    except RuntimeError:  # No new thread can be started.
         settle()
     else:
         if is_done.wait(_LOCK_WAIT_S):
-            settling.join()  # The future's callbacks end before the next version, and the exit.
+            # The future's callbacks must finish before the next version begins, and before the
+            # process exits.
+            settling.join()

@@ -1,7 +1,12 @@
-"""The steps of a publish, as rank 0 takes them. It gives each order to itself too.
+"""This module runs the steps of a publish on rank 0, which also obeys each of its own orders.
 
-compare replicas -> check against the last version -> plan who codes what -> recall the base
--> code and store the pieces -> the manifest -> commit -> after a resume, the same again
+1. Collect the ranks' offers, and check that replicated tensors are equal on all their ranks.
+2. Check the layout and the files against the last version.
+3. Plan which rank codes which chunks.
+4. *Recall* the base: have each rank bring its copy of the last version up to the head.
+5. Code and upload the pieces, and then the manifest.
+6. Commit.
+7. After a resume, repeat steps 4 to 6 until no worker can serve the abandoned run.
 """
 
 import contextlib
@@ -42,11 +47,11 @@ from weightrelay.publisher.version import Version, step_in
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import in_thread
 
-_NEARLY_ALL = 0.8  # A step of RL changes a few weights in a hundred.
+_NEARLY_ALL = 0.8  # A step of RL changes a few percent of the weights, so this much gets a warning.
 
 
 class _UnchangedError(WeightRelayError):
-    """It ends an attempt as any failure does, so that the stores drop its pieces."""
+    """This error aborts an attempt that changed nothing, so that the stores drop its pieces."""
 
 
 class Leader:
@@ -60,10 +65,11 @@ class Leader:
         self._ranks = Coordinator(group, self.share)
         self._previous = Previous(self._session.stores.supply, timeout_s)
         self._resuming = Resuming(self._session.stores.supply, self._session.step_of)
-        self._last: tuple[str | None, Entry] | None = None  # this one's last commit, and its step
-        self._version: Version | None = None  # of that commit
-        self._manifest: Manifest | None = None  # likewise
-        self._given_files: Files | None = None  # in that call
+        # This has the `Options.moment` and the entry of this publisher's last commit.
+        self._last: tuple[str | None, Entry] | None = None
+        self._version: Version | None = None  # the outcome of that commit
+        self._manifest: Manifest | None = None  # the manifest of that commit
+        self._given_files: Files | None = None  # the files that its call gave
 
     async def open(self, after_rollback: int | None = None) -> None:
         await self._session.open(after_rollback)
@@ -88,11 +94,12 @@ class Leader:
             return await self._publish(weights, options)
 
     async def _resume(self, checkpoint: Tensors, scheme: Scheme) -> None:
-        """A head that is lost, or that has another layout, is the next publish's business."""
+        """Loads the checkpoint into the ranks' bases, and brings those to the head. If the head is
+        lost or has another layout, the next publish deals with that."""
         checkpoint, _ = await self._offer(RESUMING, checkpoint, scheme)
         if (head := (await self._session.begin()).head) is None:
             return
-        # With the head's files, each rank has the chunks that it will most likely have next.
+        # Including the head's files gives each rank the chunks that it will most likely own next.
         options, layout = Options(new_layout=True, keep_files=True), self._ranks.layout
         with contextlib.suppress(Missing):
             await self._previous.check(head, layout, options)
@@ -136,7 +143,9 @@ class Leader:
             logger.info("repeating version %d, until no worker serves an older run", version.number)
         options = replace(options, if_changed=False)
         try:
-            while version.number < self._resuming.safe_from:  # It is coded from the ranks' bases.
+            # A repeat is coded from the ranks' bases, since the trainer may have changed its
+            # tensors.
+            while version.number < self._resuming.safe_from:
                 self._session.restart_clock()
                 state = await self._session.begin()
                 repeat = await self._attempt(state, tensors, options, keyframe=False)
@@ -151,7 +160,8 @@ class Leader:
         return version
 
     async def _are_the_last(self, weights: Tensors) -> bool:
-        """It needs no store. But it overwrites the ranks' bases, so it is only for an outage."""
+        """Says whether the weights equal this publisher's last version, without using any store.
+        The check overwrites the ranks' bases, so it is only for an outage."""
         if (last := self._manifest) is None or last.layout.weights != self._ranks.layout:
             return False
         tensors = WithFiles(weights, await self._previous.files_for(self._ranks.layout, Options()))
@@ -161,7 +171,7 @@ class Leader:
     async def _offer(
         self, moment: str | None, given: Tensors, scheme: Scheme
     ) -> tuple[Tensors, set[int]]:
-        """Returns what this rank is to publish, and the ranks' tags."""
+        """Collects all the offers. Returns this rank's tensors, and the ranks' `members_tag`s."""
         tensors, maxima = await self.share.quantized(given, scheme)
         tag = self._client.cluster.members_tag
         about = given.lacking, given.elsewhere, given.sampled
@@ -179,8 +189,9 @@ class Leader:
         return await self._attempt(state, tensors, options, keyframe=True)
 
     async def _check_is_lost(self, head: Entry | None, error: Missing) -> None:
-        """A keyframe is slow to cross the links. So one that nobody asked for is sent only
-        once every store has said that it can't get the head's chain."""
+        """Raises Unavailable unless every store has said that it can't get the head's chain. A
+        keyframe is slow to cross the links, so only such a loss justifies one that nobody asked
+        for."""
         if head and not await self._session.stores.have_all_lost(head.attempt):
             raise Unavailable(f"{error}; version {head.version} is still held, so publish again")
 
@@ -199,8 +210,10 @@ class Leader:
             begins_run = options.begins_run or await self._has_resumed(state, manifest, options)
             await self._resuming.note(state, manifest, begins_run)
         version = Version.of(manifest, changed)
-        self._manifest = None  # If the commit is uncertain, so is what the fleet has.
-        if options.lineage and state.head is None:  # If it is uncertain, it abandons nothing.
+        # If the commit's outcome is uncertain, the fleet's version is unknown too.
+        self._manifest = None
+        # Even if the first commit is uncertain, the next call abandons nothing.
+        if options.lineage and state.head is None:
             options.lineage.hash = manifest.hash
         await self._session.finish(state, manifest, version.changed)
         self._previous.remember(manifest, tensors.contents)
@@ -209,7 +222,8 @@ class Leader:
         if options.lineage and version.number >= self._resuming.safe_from:
             options.lineage.hash = manifest.hash
         if begins_run or version.number <= self._resuming.safe_from:
-            return version  # The weights may well be the head's, or far from them.
+            # After a resume, the weights may well equal the head's, or differ widely.
+            return version
         if base and (advice := _surprise(base, manifest, changed, self.share.has_head_layout)):
             logger.warning(
                 "version %d %s", version.number, advice, extra={"version": version.number}
@@ -217,8 +231,11 @@ class Leader:
         return version
 
     async def _has_resumed(self, state: LogState, new: Manifest, options: Options) -> bool:
-        """Whether its weights show that a trainer has gone back, as its steps may not. A live model
-        is taken to have, unless it is known to have had the head's weights."""
+        """Says whether the weights show that the trainer has gone back to a checkpoint.
+
+        The steps may not show that. In a publisher's first call, a live model counts as resumed
+        unless it is known to have had the head's weights.
+        """
         if not options.is_from_memory:
             return False
         if self._resuming.is_the_checkpoint(new):
@@ -231,9 +248,11 @@ class Leader:
         return is_first and has_no_step and await self._resuming.is_an_older_version(state, new)
 
     def _check_is_a_new_step(self, moment: str | None, new: Manifest) -> None:
-        """Under a step that doesn't change, a rank that has skipped a call would go unnoticed.
+        """Raises BadWeights if several ranks publish new weights under the previous step.
 
-        The same weights can be no mixture, so ranks may repeat a call whose outcome they missed.
+        If the step didn't change, a rank that had skipped a call would go unnoticed, and the
+        version would mix two steps' weights. Unchanged weights can't be such a mixture, so ranks
+        may repeat a call whose outcome they missed.
         """
         if self._group.followers and self._last:
             last_moment, last = self._last
@@ -249,7 +268,7 @@ class Leader:
     async def _upload(
         self, attempt: Attempt, tensors: Tensors, base: Entry | None, labels: dict[str, str]
     ) -> tuple[Manifest, float]:
-        """Returns the manifest, and about what share of the weights changed."""
+        """Uploads the version. Returns its manifest, and the approximate share that changed."""
         plan, stores = self._ranks.plan(base), self._session.stores
         # Workers pre-apply a pending version only on a base that has the same layout.
         pending_base = base.attempt if base and self.share.has_head_layout else None
@@ -270,7 +289,8 @@ class Leader:
 
 
 def _surprise(base: Entry, new: Manifest, changed: float, has_same_layout: bool) -> str | None:
-    """What is odd about a delta and the likely cause, to follow the words "version N"."""
+    """Returns a warning if a delta changes nothing or nearly everything, with the likely cause. The
+    text follows the words "version N"."""
     if new.hash == base.hash:
         return (
             "changes nothing. Unless the trainer has just resumed, check that the optimizer has"

@@ -1,7 +1,7 @@
-"""What this process knows of a trainer's weights, whichever of its publishers was given them.
+"""This module remembers what this process last published from each model, across publishers.
 
-A trainer that has just started has loaded some checkpoint, and neither its values nor its step
-prove that it follows from the head. See journal/bugs/w41-a-new-process.md.
+A trainer that has just started has loaded some checkpoint, and neither the checkpoint's values nor
+its step prove that it follows from the head. See journal/bugs/w41-a-new-process.md.
 """
 
 import sys
@@ -14,17 +14,18 @@ from typing import Any
 @dataclass(slots=True)
 class Lineage:
     is_of_a_module: bool
-    hash: str | None = None  # of the last version that they were published as
+    hash: str | None = None  # the hash of the last version that these weights were published as
 
     def may_have_left(self, head_hash: str, begins_run: bool | None) -> bool:
-        """Arrays have no identity, so all that a process publishes count as one trainer's."""
+        """Says whether the weights may not follow from the head. Arrays have no identity, so all
+        the arrays that one process publishes count as one trainer's."""
         if self.is_of_a_module:
             return self.hash != head_hash
         return self.hash is None and begins_run is None
 
 
 _OF_MODULES = weakref.WeakKeyDictionary[Any, Lineage]()
-_OF_ARRAYS: dict[Path, Lineage] = {}  # by cluster.toml
+_OF_ARRAYS: dict[Path, Lineage] = {}  # keyed by the path of cluster.toml
 
 
 def lineage_of(weights: Any, config: Path) -> Lineage:

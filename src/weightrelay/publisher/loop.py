@@ -1,4 +1,4 @@
-"""The publisher's event loop, which must leave its trainer free to fork."""
+"""This module has the publisher's event loop, which must be safe in a trainer that forks."""
 
 import socket
 from contextlib import suppress
@@ -10,8 +10,8 @@ from weightrelay.runtime.threads import DaemonThread
 
 
 class PublisherLoop(uvloop.Loop):
-    """uvloop looks names up on libuv's threads. libuv joins those at exit, and so crashes a forked
-    child, which has none of them. This loop never starts them."""
+    """This loop resolves names without libuv's threads, which uvloop would use. libuv joins those
+    threads at exit, and that crashes a forked child, which has none of them."""
 
     async def getaddrinfo(
         self,
@@ -23,10 +23,10 @@ class PublisherLoop(uvloop.Loop):
         proto: int = 0,
         flags: int = 0,
     ) -> Any:
-        # As bytes, or a name with an empty label would raise UnicodeError, which nobody expects.
+        # Pass bytes, or a name with an empty label would raise an unexpected UnicodeError.
         name = host.encode() if isinstance(host, str) and host.isascii() else host
         asked = name, port, family, type, proto
-        with suppress(socket.gaierror):  # An address needs no lookup.
+        with suppress(socket.gaierror):  # A numeric address needs no lookup.
             return socket.getaddrinfo(*asked, flags | socket.AI_NUMERICHOST)
         with DaemonThread() as thread:
             return await thread.call(socket.getaddrinfo, *asked, flags)

@@ -1,7 +1,8 @@
-"""A library opens no port. These are in prometheus_client's default registry, so they appear beside
-the trainer's own metrics, or after `prometheus_client.start_http_server(PORT)`.
+"""This module defines the publisher's Prometheus metrics.
 
-Each rank of a sharded trainer counts the whole publish, so one is enough to scrape.
+A library should open no port. So the metrics are in prometheus_client's default registry, where
+they appear beside the trainer's own metrics, or after `prometheus_client.start_http_server(PORT)`.
+Each rank of a sharded trainer counts the whole publish, so scraping one rank is enough.
 """
 
 from collections.abc import Awaitable, Callable
@@ -33,7 +34,7 @@ class Meter:
         began_s = now_s()
         with FAILURES.count_exceptions():
             version = await publish()
-        if version is None:  # It only resumed.
+        if version is None:  # The call was `resume`.
             return version
         TIMES.observe(now_s() - began_s)
         if version.number == self._counted:  # With `if_changed`, the call committed nothing.

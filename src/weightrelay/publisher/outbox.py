@@ -1,7 +1,8 @@
-"""Coded chunks on their way to the stores, and the memory that they may take.
+"""The outbox queues coded chunks for upload, and applies backpressure to limit their memory.
 
-Coding doesn't wait for the stores while what is coded fits in a small share of the weights' size.
-A delta does, so the trainer gets its tensors back at the coder's pace. A keyframe doesn't.
+Coding doesn't wait for the stores while the coded chunks fit in a small share of the weights' size.
+A delta fits, so the trainer gets its tensors back as soon as they are coded. A keyframe doesn't
+fit.
 """
 
 import asyncio
@@ -13,30 +14,31 @@ from weightrelay.publisher.codings import Codings
 from weightrelay.runtime.waiting import Notifier
 
 _ROOM_BYTES, _ROOM_SHARE = 32 << 20, 0.03
-# The room set aside for coding a job, as a share of it, follows what the last few took. If a delta
-# were allowed a keyframe's, there would be room for fewer jobs than there are threads.
+# A job reserves this share of its raw size at first, and later what the last few jobs needed. If a
+# delta's jobs reserved as much as a keyframe's, fewer jobs would fit than there are threads.
 _KEYFRAME_COST, _DELTA_COST = 1.5, 0.1
 _COST_FADE = 0.9
-_COPIES = 2  # A coding is in memory twice for a moment.
+_COPIES = 2  # A coded chunk is briefly in memory twice.
 
 
 class Outbox:
     def __init__(self, tasks: Mapping[int, list[int]], *, delta: bool) -> None:
-        """`tasks` gives the raw bytes of each one's jobs, which are to be coded in that order."""
+        """Makes an outbox. `tasks` gives each task's jobs' raw sizes, in the order of coding."""
         self._uncoded = {index: len(jobs) for index, jobs in tasks.items()}
         sizes_bytes = [sum(jobs) for jobs in tasks.values()]
-        # With less than the largest task, one that is half coded might never be finished.
+        # With less room than the largest task, a half-coded task might never be finished.
         self._free_bytes = _ROOM_BYTES + max([int(_ROOM_SHARE * sum(sizes_bytes)), *sizes_bytes])
         self._cost = _DELTA_COST if delta else _KEYFRAME_COST
-        self._has_sample = False  # Until one job has ended, a delta may be as dense as a keyframe.
+        # Until the first job has ended, a delta may be as dense as a keyframe.
+        self._has_sample = False
         self._coded = defaultdict[int, list[Codings]](list)  # by task
         self._finished = defaultdict[int, asyncio.Event](asyncio.Event)
-        self._line = asyncio.Lock()  # Room is given in the order that it was asked for.
+        self._line = asyncio.Lock()  # Room is granted first come, first served.
         self._changes = Notifier()
 
     @contextlib.asynccontextmanager
     async def room_to_code(self, raw_bytes: int) -> AsyncIterator[None]:
-        """Waits for as much as coding a job should take. `put` counts what it did take."""
+        """Waits for and reserves the memory that a job should need. `put` counts the real size."""
 
         def guess_bytes() -> int:
             return int((self._cost if self._has_sample else _KEYFRAME_COST) * raw_bytes)
@@ -61,7 +63,7 @@ class Outbox:
 
     @contextlib.asynccontextmanager
     async def take(self, index: int) -> AsyncIterator[list[Codings]]:
-        """Waits for all that this rank codes of a task, which comes in any order."""
+        """Yields a task's codings, in any order, once this rank has coded all its part of it."""
         await self._finished[index].wait()
         size_bytes = sum(len(it.body) for it in self._coded[index])
         yield self._coded.pop(index)

@@ -1,4 +1,7 @@
-"""Turns an attempt's coded chunks into signed pieces, and puts those on the stores."""
+"""This module turns an attempt's coded chunks into signed pieces, and uploads those to the stores.
+
+A piece is *sealed* once it has been encoded and signed.
+"""
 
 import asyncio
 from bisect import bisect_right
@@ -19,7 +22,7 @@ from weightrelay.storage.stores import Stores
 from weightrelay.weights.layout import Layout
 
 _LEAST_TURNS, _MOST_TURNS, _RANGES_PER_TURN = 16, 128, 16
-_UPLOADING_BYTES = 96 << 20  # A store takes no more at once.
+_UPLOADING_BYTES = 96 << 20  # A store accepts no more than this at once.
 
 
 class Packer:
@@ -35,42 +38,43 @@ class Packer:
     ) -> None:
         self._stores, self._sign, self._attempt, self._layout = stores, sign, attempt, layout
         self._is_delta, self._pool = delta, pool
-        # If all the pieces of a model shared the network, none of them would arrive early. But a
-        # large model needs more of them on their way, to fill several packs.
+        # Limit the pieces in flight. If all of them shared the network, none would arrive early.
+        # But a large model needs more pieces in flight, to fill several packs.
         ranges = layout.size_bytes // MAX_RANGE_BYTES
         self.width = min(max(ranges // _RANGES_PER_TURN, _LEAST_TURNS), _MOST_TURNS)
         self._turns, self._room = asyncio.Semaphore(self.width), ByteSemaphore(_UPLOADING_BYTES)
         self._admitted, self._line = 0, asyncio.Lock()
         self.sealed: dict[int, PieceInfo] = {}  # by index
-        self.hashes: dict[
-            int, bytes
-        ] = {}  # of the chunks of each `put` that is sealed, by the first
+        # This has the chunk hashes of each sealed `put`, by its first chunk.
+        self.hashes: dict[int, bytes] = {}
         self._changes = Notifier()
 
     async def has_sealed(self, count: int) -> None:
-        """Waits until that many calls of `put` have only the stores left to wait for."""
+        """Waits until `count` calls of `put` have sealed all their pieces."""
         await self._changes.until(lambda: len(self.hashes) >= count)
 
     async def admit(self, count: int, most_unsealed: int) -> None:
-        """Waits until `count` more calls of `put` would leave no more than so many unsealed.
+        """Waits until `count` more calls of `put` would leave at most `most_unsealed` unsealed.
 
-        A caller gathers other ranks' chunks only after this, which bounds the memory they take.
+        A caller gathers other ranks' chunks only after this, which bounds the memory that they
+        take.
         """
         async with self._line:
             await self.has_sealed(self._admitted + count - most_unsealed)
             self._admitted += count
 
     async def put_all(self, runs: dict[int, range], codings: list[Codings]) -> None:
-        """`put` of each run of chunks, by its number. The codings come in any order, and one may
-        lie across several runs."""
+        """Calls `put` for each run of chunks, with the run's number. The codings may be in any
+        order, and one coding may span several runs."""
         dealt = _deal(sorted(codings, key=attrgetter("first")), list(runs.values()))
         codings.clear()
         await gather_or_cancel(*map(self.put, runs, dealt))
 
     async def put(self, number: int, codings: list[Codings]) -> None:
-        """Stores a delta's range as one piece or several, or else a keyframe's piece.
+        """Uploads a delta's range as one or more pieces, or else uploads a keyframe's piece.
 
-        It empties `codings`, which are in order, so they aren't held twice while the stores write.
+        `codings` must be in order. The method empties the list, so that the chunks aren't held
+        twice while the stores write.
         """
         first, hashes = codings[0].first, b"".join(it.hashes for it in codings)
         cut = {range(number, number + 1): range(first, codings[-1].run.stop)}

@@ -1,7 +1,8 @@
-"""What a version keeps from the one before it: its tensors' names and shapes, and its files.
+"""This module checks a new version against the previous one, and carries the previous files over.
 
-Every worker is sent the same version, so a slip in one call, such as the wrong folder or a
-forgotten `files=`, would reach every engine at once. So tensors and files go only on request.
+Every worker is sent the same version, so a mistake in one call, such as the wrong folder or a
+forgotten `files=`, would reach every engine at once. So tensors and files are dropped only if the
+call asks for that.
 """
 
 from collections.abc import Callable
@@ -32,7 +33,7 @@ from weightrelay.weights.layout import Chunk, Layout
 
 Files = dict[str, bytes]
 
-UPDATE_LABEL = "update"  # in place of a step, from a trainer that doesn't count them
+UPDATE_LABEL = "update"  # A trainer that doesn't count steps gives this label instead.
 _CHUNKS_AT_ONCE = 4
 _WHY_NO_ADAPTER = (
     " To keep the LoRA adapter, give the PEFT model itself and not its state dict, while its"
@@ -42,52 +43,54 @@ _WHY_NO_ADAPTER = (
 
 @dataclass(frozen=True, slots=True)
 class Options:
-    """What a call of `publish` says besides its tensors. See `Publisher.publish`."""
+    """Holds the arguments of a call of `publish`, apart from the tensors. See that method."""
 
     labels: dict[str, str] = field(default_factory=dict)
-    # Sends all the weights, so that the version rests on no older one or older key. It is off since
-    # a keyframe is about 66% of the raw size, and far slower to cross than a delta. Turn it on
-    # once, after a leak of keys or if the chain is broken. Its gain was not measured. See
-    # journal/keyframes.md.
+    # Sends all the weights, so that the version depends on no older version or older key. It is off
+    # since a keyframe is about 66% of the raw size, and far slower to cross the links than a delta.
+    # Turn it on once, after a leak of keys or if the chain is broken. Its gain was not measured.
+    # See journal/keyframes.md.
     keyframe: bool = False
     files: Files | None = None
-    # Lets tensors go, or change shape or dtype (a gain that was not measured). It is off since that
-    # is usually a slip, which reaches every engine: an adapter's folder once kept vLLM out for
-    # 150 s. Turn it on for the call that really changes the model. See journal/mistakes.md.
+    # Allows tensors to be dropped, or to change shape or dtype (a gain that was not measured). It
+    # is off since such a change is usually a mistake, which reaches every engine: publishing an
+    # adapter's folder kept vLLM out of service for 150 s. Turn it on for the call that really
+    # changes the model. See journal/mistakes.md.
     new_layout: bool = False
     # Carries the last version's files over a change of layout (a gain that was not measured). It is
     # off since the old configuration may not describe the new tensors. Turn it on if you know that
     # it does, as after a change of dtype alone. See journal/mistakes.md.
     keep_files: bool = False
-    # Keeps rollouts from coming from an abandoned run that the steps don't give away, as when there
-    # are none. That may take 3 more versions and one `lease_s`, even where nothing was abandoned.
-    # So None does it only in a trainer's first call. See journal/policy.md.
+    # Keeps rollouts from coming from an abandoned run that the steps don't reveal, as when there
+    # are no steps. That may take 3 more versions and one `lease_s`, even if nothing was abandoned.
+    # So None, the default, does it only in a trainer's first call. See journal/policy.md.
     begins_run: bool | None = None
-    # Halves the weights, and makes a delta about a ninth as large. It is off since rollouts then
-    # come from other numbers than the trainer's. Turn it on if the engines are to serve FP8. See
-    # journal/fp8-quantizing.md.
+    # Quantises to FP8, which halves the weights and makes a delta about a ninth as large. It is off
+    # since rollouts then come from different weights than the trainer's. Turn it on if the engines
+    # are to serve FP8. See journal/fp8-quantizing.md.
     scheme: Scheme = ()
-    # Makes the files say what the live model does, whether they are given or carried over.
+    # This corrects the files, whether given or carried over, to describe the live model.
     correct_files: Callable[[Files], Files] | None = None
-    is_from_memory: bool = False  # so the caller is a trainer, which may have resumed
+    is_from_memory: bool = False  # If True, the caller is a trainer, which may have resumed.
     on_disk: TensorFiles | None = None  # the weights, if they are files
     lineage: Lineage | None = None
     if_changed: bool = False  # See `Publisher.submit`.
 
     @property
     def moment(self) -> str | None:
-        """What shows that all ranks publish the same weights. None if nothing does."""
+        """Returns the step and update labels, which show that all ranks publish the same weights.
+        It returns None if the call has neither label."""
         given = (f"{it} {self.labels[it]}" for it in ("step", UPDATE_LABEL) if it in self.labels)
         return ", ".join(given) or None
 
 
 class Previous:
-    """The head. It is fetched from the stores unless this publisher made it."""
+    """Holds the head's manifest and files, which it fetches unless this publisher made them."""
 
     def __init__(self, supply: Supply, timeout_s: float) -> None:
         self._supply, self._timeout_s = supply, timeout_s
         self._manifest: Manifest | None = None
-        self._files: Files | None = None  # that manifest's, once they are known
+        self._files: Files | None = None  # the files of `_manifest`, once they are known
 
     @property
     def known_files(self) -> Files | None:
@@ -113,14 +116,14 @@ class Previous:
             )
 
     def labels_for(self, options: Options) -> dict[str, str]:
-        """Return the labels of the next version, whose weights have passed `check`."""
+        """Returns the labels of the next version, whose weights have passed `check`."""
         last = self._manifest.labels if self._manifest else {}
         if options.on_disk is None:
             return inherited(last) | options.labels
         return options.on_disk.arrivals.labels_after(last) | options.labels
 
     async def files_for(self, layout: Layout, options: Options) -> Files:
-        """The files of the next version, whose weights have passed `check`."""
+        """Returns the files of the next version, whose weights have passed `check`."""
         last, given = self._manifest, options.files
         if last is None or not last.layout.files:
             return given or {}
@@ -145,12 +148,13 @@ class Previous:
         return self._files
 
     async def check_files(self, layout: Layout, options: Options) -> None:
-        """Raises what `files_for` would, and logs nothing."""
+        """Raises any error that `files_for` would raise, and logs nothing."""
         if self._manifest and _keeps_files(self._manifest, layout, options):
             await self._fetch_files(self._manifest)
 
     async def _fetch_manifest(self, head: Entry, options: Options) -> None:
-        """A head that is lost must not stop the keyframe that would replace it."""
+        """Fetches the head's manifest. A lost manifest only gets a warning, unless the call needs
+        its files, because the loss must not block the keyframe that would replace the head."""
         try:
             manifest = await retry(lambda: named_manifest(self._supply, head), self._timeout_s)
         except (Missing, Corrupt, Unavailable) as error:
@@ -197,7 +201,8 @@ def _keeps_files(last: Manifest, layout: Layout, options: Options) -> bool:
 
 
 async def check_without_fencing(cluster: Cluster, weights: Tensors, options: Options) -> None:
-    """Opening a publisher fences off the trainer, which a refused command should not do."""
+    """Checks a version against the head without opening a publisher. Opening one would fence off
+    the trainer, which a command that is then refused should not do."""
     if options.scheme:
         weights = Quantized(weights, options.scheme)
     layout = layout_of([weights.holdings])

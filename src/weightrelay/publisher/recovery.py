@@ -1,4 +1,7 @@
-"""Brings a rank's base to the head: after a restart, a failed publish or a resume, or from rot."""
+"""This module brings a rank's base to the head, by fetching what it lacks from the stores.
+
+That is needed after a restart, a failed publish, a resume, or corruption in memory.
+"""
 
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Executor
@@ -33,7 +36,7 @@ class Recovery:
         self._threads, self._timeout_s = threads, timeout_s
 
     async def bring_to(self, head: Manifest, base: Base) -> None:
-        """Afterwards each row has the head's bits, or none if the head has no such chunk."""
+        """Gives each row the head's bits, or empties the row if the head has no such chunk."""
         rows, chunks = await in_thread(None, _stale_rows, head, base)
         if not len(rows):
             return
@@ -42,7 +45,8 @@ class Recovery:
 
         async def plan(state: LogState) -> tuple[dict[int, Manifest], dict[Manifest | None, Route]]:
             starts = await find_starts(supply, state, head, chunks, base.hashes[rows])
-            routes: dict[Manifest | None, Route] = {}  # from each start, and from the keyframe
+            # These are keyed by the starting manifest, or by None for the keyframe.
+            routes: dict[Manifest | None, Route] = {}
             for start in dict.fromkeys(map(starts.get, np.unique(spans).tolist())):
                 origin = start or newest_keyframe(state, head.version)
                 routes[start] = await find_route(supply, origin, head)
@@ -59,7 +63,8 @@ class Recovery:
             try:
                 made = await rebuilder.make(route, head, chunks[some], places, [held])
             except BaseException:
-                await in_thread(self._pool, base.hash_again, rows[some])  # Some may be written.
+                # Some rows may have been written.
+                await in_thread(self._pool, base.hash_again, rows[some])
                 raise
             base.note(rows[some], head.hashes[chunks[some]], made.checks)
 
@@ -67,7 +72,7 @@ class Recovery:
             tried = routes[start := starts.get(spans[some.start])]
             try:
                 await make(tried, some)
-            except Missing:  # The route's first steps may have been released for a newer keyframe.
+            except Missing:  # A compaction may have released the route's first steps.
                 route = routes[start] = await self._route_from_keyframe(head)
                 if route.steps[0].piece(0) == tried.steps[0].piece(0):
                     raise
@@ -81,7 +86,7 @@ class Recovery:
         await map_bounded(runs_alike(range(len(rows)), spans), fill, width=2 * self._threads + 2)
 
     async def repair(self, base: Base, rows: set[int], entry: Entry) -> None:
-        """Fetches single chunks in the middle of a delta, whose layout is the head's."""
+        """Fetches corrupt chunks again, while a delta with the head's layout is being coded."""
 
         async def fetch() -> None:
             head = await named_manifest(self._stores.supply, entry)
@@ -93,7 +98,7 @@ class Recovery:
         logger.warning("the publisher's copy of the weights has rotted: fetching a part again")
         try:
             await retry(fetch, self._timeout_s)
-        except (Missing, Corrupt) as error:  # The next publish finds that the head is lost.
+        except (Missing, Corrupt) as error:  # The next publish will find that the head is lost.
             raise Unavailable(f"can't repair the publisher's base: {error}") from None
 
     async def _route_from_keyframe(self, head: Manifest) -> Route:
@@ -104,7 +109,7 @@ class Recovery:
         )
 
     async def _on_the_latest_chain(self, plan: Callable[[LogState], Awaitable[T]]) -> T:
-        """Makes a plan from the log, and again if a compaction released its manifests meanwhile."""
+        """Makes a plan from the log, and retries if a compaction released its manifests."""
         state = await self._stores.quorum_read(self._timeout_s)
         while True:
             try:
@@ -116,9 +121,9 @@ class Recovery:
 
 
 def _stale_rows(head: Manifest, base: Base) -> tuple[Column, Column]:
-    """The rows that lack the head's bits, and the index of each one's chunk in the head."""
+    """Returns the rows that lack the head's bits, and the index of each row's chunk in the head."""
     chunks = base.extents.layout.chunks_in(head.layout)[base.extents.chunks]
-    base.forget(chunks == ABSENT)  # No worker has a base for these.
+    base.forget(chunks == ABSENT)  # No worker has a base for chunks that the head lacks.
     rows = np.flatnonzero(chunks != ABSENT)
     rows = rows[differ(base.hashes[rows], head.hashes[chunks[rows]])]
     return rows, chunks[rows]

@@ -1,8 +1,8 @@
-"""Keeps rollouts from coming from a run that the trainer has abandoned.
+"""This module keeps rollouts from coming from a run that the trainer has abandoned.
 
 Workers serve up to 3 versions behind the head. After a trainer has gone back to a checkpoint, those
-are of steps that it no longer has. So its weights are published again until no such version is
-within a worker's reach. See journal/policy.md.
+versions are of steps that the trainer has discarded. So the trainer's weights are published again,
+until no worker may serve such a version. See journal/policy.md.
 """
 
 from collections.abc import Awaitable, Callable
@@ -21,7 +21,8 @@ from weightrelay.weights.layout import Column, Layout
 
 
 def fingerprint(layout: Layout, chunks: Column, hashes: ByteRows) -> int:
-    """Of the weights in these chunks. The XOR of all ranks' is the same however they are spread."""
+    """Returns a fingerprint of the weights in these chunks. The XOR of all the ranks' fingerprints
+    is the same however the chunks are divided among the ranks."""
     words = np.ascontiguousarray(hashes).view(np.uint64)[:, 0] * (2 * chunks.astype(np.uint64) + 1)
     return int(np.bitwise_xor.reduce(words[chunks < layout.weights.chunk_count])) >> 2
 
@@ -33,14 +34,16 @@ def fingerprint_of(manifest: Manifest) -> int:
 class Resuming:
     def __init__(self, supply: Supply, step_of: Callable[[Entry], Awaitable[int | None]]) -> None:
         self._supply, self._step_of = supply, step_of
-        self._step: int | None = None  # the last that this publisher was given
-        # The lowest head under which no worker serves an abandoned version. It outlasts a call that
-        # fails, so that the next one finishes the job.
+        self._step: int | None = None  # the last step that this publisher was given
+        # This is the lowest head under which no worker serves an abandoned version. It survives a
+        # call that fails, so that the next call finishes the repeats.
         self.safe_from = 0
         self.checkpoint: int | None = None  # the fingerprint of what `resume` has just been given
 
     async def note(self, state: LogState, new: Manifest, begins_run: bool) -> None:
-        """Before `new` is committed. A run begins at the first step, and where steps go back."""
+        """Raises `safe_from` if `new`, which is about to be committed, abandons any version. That
+        may happen with `begins_run`, at this publisher's first step, and when the step goes back.
+        """
         step = step_in(new.labels)
         goes_back = step is not None and (self._step is None or step < self._step)
         may_abandon = begins_run or goes_back
@@ -49,12 +52,16 @@ class Resuming:
         self._step, self.checkpoint = self._step if step is None else step, None
 
     def is_the_checkpoint(self, new: Manifest) -> bool:
-        """Whatever its step says, a trainer that publishes those weights has gone back to them."""
+        """Says whether `new` has the weights that `resume` was given. A trainer that publishes
+        those weights has gone back to them, whatever its step says."""
         return self.checkpoint is not None and self.checkpoint == fingerprint_of(new)
 
     async def goes_on_from_the_head(self, state: LogState) -> bool:
-        """Whether `resume` has just been given the head's weights, and the run that led to them has
-        made every version that workers may serve beside the next."""
+        """Says whether the trainer resumed from the head itself, and so abandons nothing.
+
+        `resume` must have just been given the head's weights. The run that made the head must also
+        have made every version that workers may serve beside the next version.
+        """
         if self.checkpoint is None or (head := state.head) is None:
             return False
         entry: Entry | None = head
@@ -70,12 +77,15 @@ class Resuming:
         return True
 
     async def is_an_older_version(self, state: LogState, new: Manifest) -> bool:
-        """Whether these weights are of a recent version, after which a trainer published others.
-        The head may have them again, from a resume that died among its repeats."""
+        """Says whether `new` repeats a recent version, after which a trainer published others.
+
+        The head may have the same weights as `new`, if an earlier resume died during its repeats.
+        """
         entry, ends, is_older = state.head, _ends_of(state), False
         while entry and not (is_older and entry.hash == new.hash):
             is_out_of_reach = not is_older and entry.version < new.version - MAX_BEHIND
-            # A store that is down might seem to have one that isn't kept.
+            # Don't ask for a released manifest: a store that is down would make it look merely
+            # unavailable.
             if is_out_of_reach or entry.version < state.oldest_kept:
                 return False
             try:
@@ -87,21 +97,24 @@ class Resuming:
         return entry is not None
 
     async def _last_abandoned(self, state: LogState, new: Manifest, begins_run: bool) -> int | None:
-        """Of the versions that workers may serve beside `new`.
+        """Returns the latest abandoned version that workers may serve beside `new`, if any.
 
-        Without `begins_run`, only its step can show a version to be abandoned. With it, a version
-        counts unless it led to these very weights: an earlier step may be of another branch.
+        Without `begins_run`, only a version's step can show that it is abandoned. With
+        `begins_run`, every version counts as abandoned unless it led to these very weights, because
+        an earlier step may belong to another branch of training.
         """
         if (head := state.head) is None:
             return None
         step, entry, ends = step_in(new.labels), head, _ends_of(state)
-        goes_on = False  # from a later version than `entry`, by its step
+        # This becomes True once the steps show that `new` continues from a later version than
+        # `entry`.
+        goes_on = False
         while entry.version >= new.version - MAX_BEHIND:
             try:
                 manifest = await named_manifest(self._supply, entry)
             except Unavailable:
                 return entry.version
-            except (Missing, Corrupt):  # Workers may still have it.
+            except (Missing, Corrupt):  # Workers may still hold that version.
                 if not (begins_run or goes_on):
                     at = await self._step_of(entry)
                     goes_on = at is not None and step is not None and at < step
@@ -118,5 +131,5 @@ class Resuming:
 
 
 def _ends_of(state: LogState) -> dict[int, Entry]:
-    """The version before each keyframe."""
+    """Returns the entry before each of the trainer's keyframes, by its version."""
     return {chain.head.version: chain.head for chain in state.ended}

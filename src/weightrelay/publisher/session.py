@@ -1,9 +1,14 @@
-"""One publisher's hold on the log: the fence, and the commit of each version under it.
+"""A session holds one publisher's fence in the log, and commits each version under that fence.
 
-    begin -> attempting: the pieces are stored, then two stores vouch for the chain -> finish
+Each version takes three calls:
 
-Until the commit nothing is visible. After any failure the fence is taken anew, which ends the
-failed attempt for good, and only then is the log asked what the head is.
+1. `begin` checks the fence, and reads the head.
+2. `attempting` surrounds the upload, and then waits until two stores hold the version's whole
+   chain.
+3. `finish` commits the version, and waits until two stores have saved the commit.
+
+Nothing is served before the commit. After any failure the session takes a new fence, which aborts
+the failed attempt for good, and only then reads the head from the log.
 """
 
 import asyncio
@@ -42,48 +47,53 @@ class Session:
     def __init__(
         self, cluster: Cluster, client: Client, rolling_back_to: int | None = None
     ) -> None:
-        """A rollback's version can be read until its commit, or another's fence."""
+        """Makes a session. With `rolling_back_to`, the log retains that version until this session
+        commits or another takes the fence."""
         self._rolling_back_to = rolling_back_to
         self.stores = Stores(cluster, client)
         self._lease_s = cluster.settings.lease_s
         self._timeout_s = cluster.settings.publish_timeout_s
         self._log = Log(cluster, client)
-        self._seen = LogState(cluster.cluster)  # A log that doesn't follow from it has gone back.
-        self._token: int | None = None  # by which the log knows the fence's holder
+        # This is the latest state seen. A log that doesn't follow from it has gone backwards.
+        self._seen = LogState(cluster.cluster)
+        self._token: int | None = None  # The log identifies the fence's holder by this token.
         self._next_token = secrets.randbits(63)
-        self._fence = 0  # the last that it is known to have taken
+        self._fence = 0  # the last fence that this session is known to have taken
         self._holder = this_process()
-        self._fence_is_spent = True  # on an attempt that is not known to have committed
-        self._has_bucket = False  # as the stores said of this attempt
-        self._changed_at_s = 0.0  # the last commit or taking of the fence
+        # A fence is spent once it was used for an attempt that is not known to have committed.
+        self._fence_is_spent = True
+        self._has_bucket = False  # as the stores reported for the current attempt
+        self._changed_at_s = 0.0  # when the last commit or taking of the fence was acknowledged
         self._called_at_s = now_s()
-        self._ended_s: dict[str, float] = {}  # each stage of this publish
+        self._ended_s: dict[str, float] = {}  # when each stage of this publish ended
         self.ranks_tags: set[int] = set()  # the `members_tag` of each rank of the trainer
 
     async def open(self, after_rollback: int | None = None) -> None:
-        """Raises Fenced while a rollback's hold lasts, unless it is the one of that number."""
+        """Takes the fence. Raises Fenced if a rollback holds it, unless `after_rollback` is that
+        hold's number."""
         await self._quorum_read()
         await self._take_fence(self._timeout_s, after_rollback)
 
     async def displaced(self) -> str | None:
-        """Names the publisher that `open` has just fenced off, unless that one had closed."""
+        """Describes the publisher that `open` has just fenced off, unless it had closed."""
         other = await _briefly(self._log.holder_of(self._fence - 1)) if self._fence > 1 else None
         return other.describe(self._holder.active_at_s) if other and not other.has_closed else None
 
     async def step_of(self, entry: Entry) -> int | None:
-        """The log knows it only for the last version of each run."""
+        """Returns a version's step from the log, which has it only for each run's last version."""
         holder = await _briefly(self._log.holder_of(entry.attempt.fence))
         step = holder.step if holder and holder.version == entry.version else None
         return step if isinstance(step, int) else None
 
     @contextlib.asynccontextmanager
     async def naming_successor(self) -> AsyncIterator[None]:
-        """Adds to Fenced who has taken over."""
+        """Adds the name of the publisher that has taken over to any Fenced error."""
         try:
             yield
         except Fenced as error:
             other = await _briefly(self._log.holder_of(self._fence + 1))
-            # Its own last try for a fence landed after all, or this process has opened another.
+            # The next fence may be this process's own: a try that timed out took effect after all,
+            # or the process has opened another publisher.
             if other == self._holder:
                 other = await _briefly(self._log.holder_of(self._fence + 2)) or other
             if other is None:
@@ -101,12 +111,12 @@ class Session:
         self._called_at_s, self._ended_s = now_s(), {}
 
     def mark(self, stage: str) -> None:
-        """Notes its end, for the version's history."""
+        """Records that a stage has ended, for the version's history."""
         self._ended_s[stage] = round(now_s() - self._called_at_s, 4)
 
     async def begin(self) -> LogState:
-        """The log, under a fence that this session holds and has not spent."""
-        # Asked first, because failing later spoils the base, which then has to be fetched again.
+        """Returns the log's state, under a fence that this session holds and has not spent."""
+        # Check the stores first. A later failure spoils the base, which must then be fetched again.
         await self._quorum_read()
         if self._fence_is_spent:
             await self._take_fence(self._timeout_s)
@@ -114,7 +124,8 @@ class Session:
 
     @contextlib.asynccontextmanager
     async def attempting(self, state: LogState) -> AsyncIterator[Attempt]:
-        """For the upload of the next version's pieces and manifest, which are then made safe."""
+        """Yields a new attempt, under which the caller uploads the pieces and the manifest. On exit
+        it waits until two stores hold the version and its chain."""
         self._fence_is_spent = True
         attempt = Attempt(state.version + 1, state.fence, secrets.randbits(63))
         try:
@@ -123,25 +134,28 @@ class Session:
             self._has_bucket = await self.stores.replicate(Replicate(attempt, is_provisional=True))
             self.mark("replicate")
         except WeightRelayError:
-            with contextlib.suppress(WeightRelayError):  # Lets the stores free its space now.
+            # A new fence lets the stores delete the failed attempt at once.
+            with contextlib.suppress(WeightRelayError):
                 await self._take_fence(_BRIEFLY_S)
             raise
 
     async def finish(
         self, state: LogState, manifest: Manifest, changed: float | None = None
     ) -> None:
-        """Commits the version, once enough time has passed since the last."""
+        """Commits the version, once the minimum interval since the last commit has passed."""
         progress.begin("waiting to commit")
         await asyncio.sleep(earliest_commit_s(self._changed_at_s, state) - now_s())
         self.mark("interval")
         await self._commit(manifest, state.epoch)
-        if self._has_bucket:  # It is only prepared, until a store has left its mark there.
+        # The commit is only prepared until a store has written its mark to the bucket.
+        if self._has_bucket:
             with _uncertainty(manifest):
                 await self.stores.commit_prepared(manifest.entry)
         self.mark("commit")
         self._changed_at_s, self._fence_is_spent = now_s(), False
         await self._confirm(manifest, state.epoch)
-        # One of the two that vouched may have been lost since, and so may an object in the bucket.
+        # Check again, as one of the two stores, or an object in the bucket, may since have been
+        # lost.
         with _uncertainty(manifest):
             await self.stores.replicate(Replicate(manifest.attempt))
         self.stores.record(
@@ -150,15 +164,17 @@ class Session:
 
     async def _quorum_read(self) -> None:
         before, state = self._seen, await self.stores.quorum_read(self._timeout_s)
-        # Keeps and releases can make up the revision of a commit that the log has lost.
+        # Keeps and releases raise the revision, so they can hide a commit that the log has lost.
         check_follows(state, before)
         self._seen = self._seen.or_later(state)
 
     async def _take_fence(self, timeout_s: float, after_rollback: int | None = None) -> None:
-        """`_next_token` changes only on success, so a try that timed out is known if it landed."""
+        """Takes a new fence. `_next_token` changes only on success, so a retry recognizes an
+        earlier try that timed out but took effect."""
 
         def take(state: LogState) -> LogState:
-            # In a log that has gone back, a new fence would make published versions garbage.
+            # In a log that has gone backwards, a new fence would turn published versions into
+            # garbage.
             check_follows(state, self._seen)
             return committing.take_fence(
                 state,
@@ -195,8 +211,9 @@ class Session:
                     lambda state: decide(state, token, entry, manifest.base), holder
                 )
             except (Fenced, BadLog):
-                # An earlier try may have landed, and been built on since. Only a log that has not
-                # gone back can say that it didn't.
+                # An earlier try may have committed, and another publisher may have built on it
+                # since. Only a log that has not gone backwards can show that the try did not
+                # commit.
                 landed = await self._log.committed(entry.version) == entry
                 with _uncertainty(manifest):
                     await self._quorum_read()
@@ -211,14 +228,15 @@ class Session:
         self._holder = holder
 
     async def _confirm(self, manifest: Manifest, epoch: int) -> None:
-        """Until two stores have saved the commit, a log that went back could lose it unnoticed."""
+        """Waits until two stores have saved the commit in their high-water marks. Until then, a log
+        that went backwards could lose the commit unnoticed."""
         with _uncertainty(manifest):
             for state in await self.stores.confirm(manifest.entry, self._timeout_s):
-                _check_epoch(state, epoch)  # No more is believed of it, as it is not signed.
+                _check_epoch(state, epoch)  # The state is not signed, so only its epoch is used.
 
 
 async def _briefly(work: Awaitable[T]) -> T | None:
-    """For what only a message depends on, which must neither fail a call nor hold it up."""
+    """Awaits work that only a message needs, and returns None if it fails or is slow."""
     with contextlib.suppress(WeightRelayError, TimeoutError):
         async with asyncio.timeout(_BRIEFLY_S):
             return await work

@@ -1,4 +1,9 @@
-"""One rank's part of a publish: the base of its own chunks, and their coding and storing."""
+"""A share is one rank's part of a publish: it keeps its chunks' base, and codes and uploads them.
+
+Rank 0 assigns each rank *tasks*. A task is a group of pieces, which one rank seals and uploads.
+Other ranks, its *helpers*, may code some of the task's chunks and send them to that rank. A *job*
+is the part of a task that one thread codes at a time.
+"""
 
 import asyncio
 import math
@@ -44,22 +49,23 @@ from weightrelay.weights.layout import CHUNK_BYTES, Layout
 
 _UNSEALED_RANGES = 16
 _MESSAGES_AT_ONCE = 8
-_THREADS_PER_SEALER = 4  # One seals a keyframe as fast as so many code it.
-# Each job costs the same handovers between threads. The outbox must have room for the largest.
+_THREADS_PER_SEALER = 4  # One thread seals a keyframe as fast as this many threads code it.
+# Large jobs save handovers between threads, but the outbox must have room for the largest job.
 _LEAST_JOB_BYTES, _MAX_JOB_BYTES = 4 * CHUNK_BYTES, 3 * MAX_SPAN_BYTES
-_JOBS_PER_THREAD = 12  # With fewer, those under way could code to over a tenth of the weights.
+# With fewer jobs, the output of those in progress could exceed a tenth of the weights' size.
+_JOBS_PER_THREAD = 12
 _THREADS_PER_QUEUED_JOB = 4
-# Sending a pack costs as much as coding several megabytes. So the pieces of a delta wait for each
-# other, for a small share of the time that the coding usually takes. See journal/publisher-pass.md.
+# Sending a pack costs as much as coding several megabytes. So a delta's pieces are batched, for a
+# small share of the time that the coding usually takes. See journal/publisher-pass.md.
 _CODED_BYTES_PER_S, _GATHERING_SHARE, _LONGEST_GATHERING_S = 2e9, 0.04, 0.06
 
 
 class _Job(NamedTuple):
-    """Some of one task's chunks, which a thread codes in one call of the kernel."""
+    """A job is some of one task's chunks, which a thread codes in one call of the kernel."""
 
     task: int
-    rows: slice  # of the base
-    runs: list[range]  # of the chunks in those rows
+    rows: slice  # the rows of the base
+    runs: list[range]  # the runs of chunks in those rows
     size_bytes: int
 
 
@@ -70,7 +76,7 @@ class Share:
         self._stores, self._group, self._sign = stores, group, sign
         self._threads, self._timeout_s = threads, timeout_s
         self._pool = ThreadPoolExecutor(threads, "weightrelay")
-        # They are few, since glibc keeps for each thread the most that it has ever allocated.
+        # The sealing threads are few, since glibc keeps each thread's peak allocation for good.
         self._sealers = ThreadPoolExecutor(
             math.ceil(threads / _THREADS_PER_SEALER), "weightrelay-seal"
         )
@@ -78,15 +84,17 @@ class Share:
         self._assignment = Assignment(b"", [], [])
         self._base = Base()
         self._edges = Edges(group, self._layout, [])
-        self._jobs: dict[int, list[_Job]] = {}  # of the assignment, by the most bytes in one
-        self._replicas = replicas.extents_of([])  # what another rank holds too
-        # The attempt whose bits the base is, in every chunk. None unless that is known.
+        # This caches the assignment's jobs, keyed by the limit on a job's size.
+        self._jobs: dict[int, list[_Job]] = {}
+        self._replicas = replicas.extents_of([])  # the extents that another rank holds too
+        # Every chunk of the base holds this attempt's bits. It is None unless that is known.
         self._holds: Attempt | None = None
-        self._held_layout = self._layout  # that attempt's
-        self._head: Entry | None = None  # as of the last `recall`: None for a keyframe
+        self._held_layout = self._layout  # the layout of that attempt
+        self._head: Entry | None = None  # the base of the last `recall`, or None for a keyframe
         self._checkpoint = 0  # the fingerprint of what `load` was last given
-        self.runs: set[int] = set()  # under which it has uploaded, whatever came of that
-        self.has_head_layout = False  # as of the last `recall` of a head
+        # the fences under which this rank has uploaded, whatever the outcome
+        self.runs: set[int] = set()
+        self.has_head_layout = False  # This is set by each `recall`.
 
     @property
     def _layout(self) -> Layout:
@@ -98,7 +106,8 @@ class Share:
         self._base, self._edges = Base(), Edges(self._group, self._layout, [])
 
     async def quantized(self, tensors: Tensors, scheme: Scheme) -> tuple[Tensors, bytes]:
-        """What to publish, and its border maxima. If it has any, `settle` must follow."""
+        """Returns the tensors to publish, and the maxima of FP8 blocks that span two ranks. If
+        there are any such maxima, `settle` must be called next."""
         if not scheme:
             return tensors, b""
         quantized = await in_thread(None, Quantized, tensors, scheme)
@@ -122,7 +131,8 @@ class Share:
         return Hashes(await in_thread(None, replicas.by_name, extents, hashes))
 
     def take_on(self, assignment: Assignment, layout: Layout | None = None) -> None:
-        """A keyframe's and the next delta's differ only in how the same chunks are packed."""
+        """Adopts a new assignment, and keeps the base's chunks that it still covers. A keyframe's
+        assignment and the next delta's differ only in how the same chunks are packed."""
         has_new_layout = assignment.layout != self._assignment.layout
         layout = layout or (Layout.decode(assignment.layout) if has_new_layout else self._layout)
         is_own = np.zeros(layout.chunk_count, np.bool_)
@@ -139,13 +149,14 @@ class Share:
         self._assignment, self._edges, self._jobs = assignment, edges, {}
 
     async def load(self, checkpoint: Tensors) -> None:
-        """Copies it into the base. Only a chunk's hash says which version it is of, if any."""
+        """Copies a checkpoint into the base. Only its hash says which version a chunk is of."""
         self._holds = None
         base, borrower = self._base, self._edges.borrower(checkpoint, self._base)
         stage = progress.begin("reading the checkpoint", base.extents.size_bytes)
 
         def copy(rows: slice) -> None:
-            if not isinstance(source := borrower.join(rows), set):  # Or else they are fetched.
+            # Otherwise the chunks are fetched from the stores later.
+            if not isinstance(source := borrower.join(rows), set):
                 base.load(rows, source)
 
         async def load(job: _Job) -> None:
@@ -181,18 +192,22 @@ class Share:
     async def upload(
         self, attempt: Attempt, tensors: Tensors, sealed: asyncio.Future[Uploaded] | None = None
     ) -> Uploaded:
-        """Returns once each piece is on two stores. The tensors are released before that, and
-        `sealed` gets the same result as soon as it is known."""
+        """Codes and uploads this rank's chunks, and returns once each piece is on two stores.
+
+        The tensors are released earlier, once they are coded. `sealed` gets the same result as soon
+        as every piece is sealed.
+        """
         self._holds, delta = None, self._head is not None
         self.runs.add(attempt.fence)
         stream = None
         if isinstance(tensors.weights, Intake) and not tensors.released.is_set():
             tasks = self._assignment.tasks
             stream = StreamUpload(tensors, self._base, tasks, self._group, self._pool)
-            if not delta:  # Its unfinished pieces would take too much memory.
+            if not delta:  # A streamed keyframe's unfinished pieces would take too much memory.
                 await stream.load(self._threads)
                 stream = None
-        # What has to be copied is coded while it is still in the cache.
+        # Tensors that must be copied get smaller jobs, so that the copy is coded from the CPU's
+        # cache.
         jobs = self._plan_jobs(_MAX_JOB_BYTES if tensors.is_in_place else MAX_SPAN_BYTES)
         sizes_bytes = defaultdict[int, list[int]](list)
         for job in jobs:
@@ -229,7 +244,7 @@ class Share:
         async def put(task: Task, codings: list[Codings]) -> None:
             try:
                 await packer.put_all({n: range(*it) for n, it in task.packs.items()}, codings)
-            except Missing as error:  # It would be taken to mean that the head is lost.
+            except Missing as error:  # The leader would take Missing to mean that the head is lost.
                 raise Unavailable(str(error)) from None
 
         async def hand_over(task: Task) -> None:
@@ -243,8 +258,9 @@ class Share:
                     codings += await receive(task, helper)
                 await put(task, codings)
 
-        # Every rank works in the same order, so the first unfinished task is never stuck.
-        # What it codes for others doesn't queue behind its own pieces, which wait for the stores.
+        # Every rank works through the tasks in the same order, so the first unfinished task can't
+        # deadlock. Chunks for other ranks don't queue behind this rank's pieces, which wait for the
+        # stores.
         most_ranges = max((len(task.packs) for task in own), default=1)
         if stream:
             await gather_or_cancel(code(), stream.deliver(send, receive, put))
@@ -259,12 +275,17 @@ class Share:
         return uploaded
 
     def _plan_jobs(self, most_bytes: int) -> list[_Job]:
-        """Threads share each task, so that pieces are finished one after another. The first jobs
-        are small, as the outbox waits for a sample, and the last, so that threads end together."""
+        """Divides the tasks into jobs.
+
+        All the threads share each task, so that pieces finish one after another. The first jobs are
+        small, because the outbox waits for a sample of their coded size. The last jobs are small
+        too, so that the threads finish together.
+        """
         if most_bytes not in self._jobs:
             extents, jobs = self._base.extents, []
             done_bytes, all_bytes = 0, extents.size_bytes
-            skipped = extents.chunks - np.arange(len(extents))  # It is the same throughout a run.
+            # This is constant within a run of consecutive chunks.
+            skipped = extents.chunks - np.arange(len(extents))
             for task in self._assignment.tasks:
                 own = slice(
                     *extents.chunks.searchsorted([task.runs[0][0], task.runs[-1][1]]).tolist()
@@ -284,8 +305,8 @@ class Share:
         return self._jobs[most_bytes]
 
     async def _code(self, jobs: list[_Job], tensors: Tensors, outbox: Outbox) -> int:
-        """Returns how many bytes of weights lie in elements that changed. Files are no weights."""
-        # A delta that is coded, and then finds its chain lost, is followed by a keyframe. By then
+        """Codes the jobs, and returns the size of the weights' changed elements, without files."""
+        # If a delta is coded and its chain then turns out to be lost, a keyframe follows. By then
         # the trainer has its tensors back, and the base is the only copy.
         is_second_try = tensors.released.is_set()
         base, delta, changed_bytes = self._base, self._head is not None, 0
@@ -313,14 +334,19 @@ class Share:
                 head = self._head.attempt if self._head else None
                 await self._edges.lend(tensors, head, self._pool, self._threads)
 
-        # A delta may turn dense at any job, and all that have been given room are then coded.
+        # Queue only a few jobs, since a delta may turn dense, and every job that has room is then
+        # coded.
         width = self._threads + math.ceil(self._threads / _THREADS_PER_QUEUED_JOB)
         await gather_or_cancel(lend(), map_bounded(jobs, code, width=width))
         tensors.release()
         return changed_bytes
 
     async def _advance(self, borrower: Borrower, rows: slice) -> Captured:
-        """An edge that is a delta needs its chunk's base. If that has rotted, it is fetched."""
+        """Codes these rows, after assembling any chunks that span two ranks.
+
+        Another rank may send its part of a chunk (an *edge*) as a delta, which needs the chunk's
+        base. If that base is corrupt, the chunk is fetched from the stores.
+        """
 
         def advance() -> Captured | set[int]:
             if isinstance(source := borrower.join(rows), set):

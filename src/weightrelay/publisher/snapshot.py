@@ -1,7 +1,7 @@
-"""Copies a rank's tensors, so that the trainer can go on while they are coded.
+"""This module copies a rank's tensors, so that the trainer can continue while they are coded.
 
-A copy is several times quicker than coding, but needs memory for a second copy of the rank's share.
-See journal/snapshots.md.
+Copying is several times quicker than coding, but needs memory for a second copy of the rank's
+share. See journal/snapshots.md.
 """
 
 from collections.abc import Awaitable, Callable, Iterable
@@ -26,14 +26,14 @@ from weightrelay.weights.layout import Column
 
 T = TypeVar("T")
 
-_COPY_BYTES = 16 << 20  # A device may need as much again for each thread, to cast it.
-# The snapshots and the bases of a host's ranks may take half of the memory that is available.
+_COPY_BYTES = 16 << 20  # A device may need this much memory for each thread, to cast the bytes.
+# The snapshots and the bases of a host's ranks may together take half of the available memory.
 _AVAILABLE_PER_BYTE = 4
 
 
 class Copier:
-    """The threads that copy a trainer's tensors, and the memory that they copy into. The memory is
-    kept from call to call, since fresh pages would take longer than the copy."""
+    """Owns the threads that copy a trainer's tensors, and the memory that they copy into. The
+    memory is reused between calls, since faulting in new pages would take longer than the copy."""
 
     def __init__(self, threads: int, local_ranks: int, *, snapshot: bool | None) -> None:
         self.threads, self._local_ranks = threads, local_ranks
@@ -60,14 +60,16 @@ class Copier:
         return fits
 
     def memory(self, size_bytes: int) -> npt.NDArray[np.uint8]:
-        """What an earlier call returned must no longer be in use."""
+        """Returns the snapshot's memory. The result of any earlier call must be out of use."""
         if size_bytes > len(self._bits):
             self._bits = np.frombuffer(new_slab(size_bytes), np.uint8)
         return self._bits[:size_bytes]
 
     async def on_a_snapshot(self, work: Callable[[Tensors], Awaitable[T]], given: Tensors) -> T:
-        """Do the work on a copy of the given tensors, or if memory is short on those themselves.
-        The work says when the trainer may go on, since it may read more of the model."""
+        """Runs `work` on a copy of the tensors, or on the originals if memory is short.
+
+        `work` decides when the trainer may continue, since it may still need to read the model.
+        """
         plan = await in_thread(None, _plan, tuple(given.holdings))
         if not self.has_room(plan.runs.size_bytes):
             return await work(given)
@@ -82,11 +84,11 @@ class Copier:
 
 
 class _Plan:
-    """Where a rank's bytes lie in a snapshot: end to end, in runs of many chunks."""
+    """Lays out a rank's bytes in a snapshot: end to end, in runs of many chunks."""
 
     def __init__(self, holdings: tuple[Holding, ...]) -> None:
         if holdings:
-            layout_of([holdings])  # It words the refusals.
+            layout_of([holdings])  # This raises a clear error if the holdings are invalid.
         held = extents_of(holdings)
         groups = held.tensor_offsets_bytes // _COPY_BYTES
         firsts = np.flatnonzero(np.diff(held.tensors, prepend=-1) | np.diff(groups, prepend=-1))
@@ -96,7 +98,8 @@ class _Plan:
         heads = held[firsts]
         self.runs = Extents(held.layout, heads.chunks, heads.offsets_bytes, sizes_bytes)
         self.batches = list(self.runs.batches(_COPY_BYTES))
-        # For each tensor, the offset in it at which the whole snapshot would begin.
+        # For each tensor, this is the offset in the tensor that corresponds to the snapshot's first
+        # byte.
         self.origins_bytes = np.zeros(len(holdings), np.int64)
         self.origins_bytes[heads.tensors] = heads.tensor_offsets_bytes - self.starts_bytes
 
@@ -119,7 +122,7 @@ class _Snapshot(Tensors):
         return [self._bits] * len(names), self._plan.origins_bytes[numbers]
 
     def reads(self, extents: Extents, out: memoryview) -> Iterable[Read]:
-        """FP8 asks this for the tensors that it leaves as they are."""
+        """Returns calls that copy the extents. FP8 uses this for its unquantised tensors."""
         into, places = np.frombuffer(out, np.uint8), self.places(extents)
         for start, size in zip(places.starts, places.sizes, strict=True):
             yield partial(np.copyto, into[:size], self._bits[start : start + size])

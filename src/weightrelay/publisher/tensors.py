@@ -1,4 +1,4 @@
-"""Finds the bytes of the caller's tensors, without a copy of the whole and without torch."""
+"""This module finds the bytes of the caller's tensors, without torch and without a full copy."""
 
 import ctypes
 import math
@@ -33,20 +33,20 @@ from weightrelay.weights.dtypes import DTYPES, DType
 from weightrelay.weights.layout import Column
 
 T = TypeVar("T")
-Box = tuple[int | slice | EllipsisType, ...]  # an index that leaves a part of a tensor
+Box = tuple[int | slice | EllipsisType, ...]  # A box is an index that selects a part of a tensor.
 Read = Callable[[], None]
 
 _NUMPY_TYPES = np.ndarray, np.generic
-# Every address from 1 on. A slice of it is the cheapest view of another library's memory, and the
-# only kind that the garbage collector doesn't count.
+# This array covers the whole address space from address 1. A slice of it is the cheapest view of
+# another library's memory, and the only kind of view that the garbage collector doesn't track.
 _MEMORY = np.frombuffer(memoryview((ctypes.c_ubyte * sys.maxsize).from_address(1)), np.uint8)
-# A call of numpy costs more than casting a tensor this small, so many are cast in one.
+# A call of numpy costs more than casting a tensor this small, so such tensors are cast in batches.
 _SMALL_BYTES, _SMALL_AT_ONCE = 16 << 10, 32
 
 
 @dataclass(frozen=True, slots=True)
 class Rows:
-    """In place of a tensor: its rows from `start` on, out of `total` along its first dimension."""
+    """Stands for a shard of a tensor: its rows from `start` on, out of `total` rows in all."""
 
     array: Any
     _: KW_ONLY
@@ -55,31 +55,34 @@ class Rows:
 
 
 class _Staging(threading.local):
-    """Kept from call to call, since fresh memory costs a page fault for every 4 kB."""
+    """Holds a thread's buffer for copies. It is reused, since new memory faults at every 4 kB."""
 
     bits = np.empty(0, np.uint8)
 
 
 class Tensors(ABC):
-    """What one rank was given to publish. Many threads may read it at once."""
+    """Gives access to the tensors that one rank is to publish. Many threads may read at once."""
 
-    lacking = frozenset[str]()  # what its model's configuration calls for besides
-    elsewhere: tuple[str, ...] = ()  # sharded tensors of which it has no part
-    sampled: Sampled | None = None  # of a stream that every rank is said to have
+    # tensors that the model's configuration calls for, but that are absent
+    lacking = frozenset[str]()
+    elsewhere: tuple[str, ...] = ()  # sharded tensors of which this rank has no part
+    # This is set for a stream that every rank is said to have in full.
+    sampled: Sampled | None = None
 
     def __init__(self, holdings: list[Holding], is_in_place: bool) -> None:
         self.holdings = holdings
-        self.is_in_place = is_in_place  # so `places` copies nothing
+        self.is_in_place = is_in_place  # If True, `places` copies nothing.
         self.released = Latch()
         self._staging = _Staging()
 
     @property
     def weights(self) -> "Tensors":
-        """These without the model's files."""
+        """Returns these tensors without the model's files."""
         return self
 
     def places(self, extents: Extents) -> Places:
-        """Where their bytes are. Those that had to be copied last until this thread's next call."""
+        """Returns where the extents' bytes are in memory. Any bytes that had to be copied stay
+        valid only until this thread's next call."""
         tensors, numbers = np.unique(extents.tensors, return_inverse=True)
         buffers, held_from_bytes = self.locate(extents.names_of(tensors))
         starts_bytes = extents.tensor_offsets_bytes - held_from_bytes[numbers]
@@ -96,48 +99,52 @@ class Tensors(ABC):
 
     @abstractmethod
     def locate(self, names: list[str]) -> tuple[list[Buffer | None], Column]:
-        """The published bytes of each tensor, if they lie in memory in that order, and where they
-        start in the whole tensor. The names are in a layout's order."""
+        """Returns each tensor's bytes, and the offset at which they start in the whole tensor.
+
+        A tensor's buffer is None unless its bytes lie in memory just as they are published. `names`
+        must be in a layout's order.
+        """
 
     @abstractmethod
     def reads(self, extents: Extents, out: memoryview) -> Iterable[Read]:
-        """Calls that copy the extents into `out`, end to end."""
+        """Returns calls that copy the extents into `out`, end to end."""
 
     def lazy(self) -> Mapping[str, "Lazy"]:
-        """Those that aren't in this process's memory. Use them only within `watched`."""
+        """Returns the tensors outside this process's memory. Read them only within `watched`."""
         return {}
 
     def watched(self, read: Callable[[], T]) -> T:
         return read()
 
     def adapter_config(self) -> bytes:
-        """Empty unless it has one that may be of this rank's layers alone."""
+        """Returns the LoRA configuration, which may cover only this rank's layers, or b""."""
         return b""
 
     def widen_adapter_config(self, whole: bytes) -> None:
-        """Takes the one that has the other ranks' layers too."""
+        """Replaces the LoRA configuration with one that covers the other ranks' layers too."""
         raise NotImplementedError
 
     def forget(self, chunks: Extents) -> None:  # noqa: B027
-        """These chunks are in the base, and will not be read again."""
+        """Notes that these chunks are in the base, and will not be read again."""
 
     def let_trainer_go(self) -> None:  # noqa: B027
-        """Nothing but these tensors will be read of the model. If they are a snapshot, the trainer
-        may go on."""
+        """Notes that the publisher will read nothing of the model but these tensors. If they are a
+        snapshot, the trainer may then continue."""
 
     def release(self) -> None:
-        """They will not be read again."""
+        """Gives the tensors back to the trainer. They will not be read again."""
         self._staging = _Staging()
         self.released.set()
 
 
 class Timed(Tensors):
-    """A copy from a device may never return, while the rest of the process goes on answering."""
+    """Times each read of the tensors. A copy from a device may hang for ever while the rest of the
+    process keeps answering, and `stuck_s` detects that."""
 
     def __init__(self, tensors: Tensors) -> None:
         super().__init__(tensors.holdings, tensors.is_in_place)
         self._tensors, self.lacking, self.elsewhere = tensors, tensors.lacking, tensors.elsewhere
-        self._began_s: dict[int, float] = {}  # by thread
+        self._began_s: dict[int, float] = {}  # when each thread's current read began
 
     def locate(self, names: list[str]) -> tuple[list[Buffer | None], Column]:
         return self._tensors.locate(names)
@@ -164,7 +171,7 @@ class Timed(Tensors):
 
 
 class OnDisk(Tensors):
-    """The tensors of safetensors files."""
+    """Reads the tensors from safetensors files."""
 
     def __init__(self, files: TensorFiles) -> None:
         files.check_finished()
@@ -182,15 +189,15 @@ class OnDisk(Tensors):
 
 
 class Lazy(ABC):
-    """A tensor that is not in this process's memory, and is fetched a box at a time."""
+    """A lazy tensor is outside this process's memory, and is fetched one box at a time."""
 
     shape: tuple[int, ...]
-    array_name: str  # of its dtype
+    array_name: str  # the name of its dtype
     has_sums = False
 
     @abstractmethod
     def fetch(self, box: Box, dtype: DType) -> npt.NDArray[Any]:
-        """Called from many threads. The result may have a dtype that has yet to be converted."""
+        """Fetches a box, from any thread. The caller may still have to cast it to `dtype`."""
 
     def sums(self, elements: range) -> Column:
         """Return the checksums of `codec.cells` for these elements, without fetching them."""
@@ -198,14 +205,14 @@ class Lazy(ABC):
 
 
 class InMemory(msgspec.Struct, frozen=True, gc=False):
-    """Another library's tensor that lies in this process's memory, in order. Making a numpy array
-    of it would take longer than all else that is done for a small tensor."""
+    """Describes another library's tensor that is contiguous in this process's memory. For a small
+    tensor, making a numpy array would take longer than all the other work on it."""
 
     shape: tuple[int, ...]
-    array_name: str  # of its dtype
+    array_name: str  # the name of its dtype
     address: int
     size_bytes: int
-    owner: object  # which keeps that memory
+    owner: object  # This reference keeps the memory alive.
 
     def bits(self) -> npt.NDArray[np.uint8]:
         return _MEMORY[self.address - 1 : self.address - 1 + self.size_bytes]
@@ -215,9 +222,10 @@ Source = npt.NDArray[Any] | InMemory | Lazy
 
 
 class Arrays(Tensors):
-    """Numpy arrays, InMemory or Lazy tensors, or Rows of any. Those in `uncast` keep their dtype.
+    """Reads numpy arrays, InMemory or Lazy tensors, or Rows of any of those.
 
-    A mixture of experts has over 100,000, so as little as possible is done for each.
+    The tensors named in `uncast` keep their dtype. A mixture of experts has over 100,000 tensors,
+    so the work for each tensor is kept to a minimum.
     """
 
     def __init__(
@@ -230,8 +238,9 @@ class Arrays(Tensors):
         if not isinstance(tensors, Mapping):
             raise BadWeights("publish takes tensors by name: pass a module, a dict or a stream")
         self._sources: list[Source] = []
-        self._in_place: list[Any] = []  # the same, or None for those that must be copied
-        kinds: dict[Kind, int] = {}  # Most tensors share theirs with many others.
+        # This is `_sources`, with None for each tensor that must be copied.
+        self._in_place: list[Any] = []
+        kinds: dict[Kind, int] = {}  # Most tensors share their kind with many others.
         numbers = [kinds.setdefault(self._add(*it), len(kinds)) for it in tensors.items()]
         marked = frozenset(uncast), frozenset(statistics)
         self._about = describe(
@@ -270,11 +279,12 @@ class Arrays(Tensors):
         if adds_only_others_layers(whole, self.adapter_config(), self._about.numbers):
             number = self._about.numbers[CONFIG_TENSOR]
             self._sources[number] = self._in_place[number] = np.frombuffer(whole, np.uint8)
-            self.holdings = [*self.holdings]  # Later calls share the description's.
+            # Copy the list, because later calls share the cached description's.
+            self.holdings = [*self.holdings]
             self.holdings[number] = Holding(CONFIG_TENSOR, "U8", (len(whole),))
 
     def release(self) -> None:
-        # They may be copies that the caller made, and would now be rid of.
+        # The sources may be copies that the caller made, and that should now be freed.
         self._sources, self._in_place = [], []
         super().release()
 
@@ -288,7 +298,7 @@ class Arrays(Tensors):
         return kind
 
     def _small_cast(self, extent: tuple[str, int, int]) -> tuple[str, str] | None:
-        """Its array's dtype and the published one, if it is all of a small tensor in memory."""
+        """Returns the given and published dtypes, if the extent is all of a small InMemory."""
         name, _, size_bytes = extent
         source = self._sources[number := self._about.numbers[name]]
         if type(source) is not InMemory or source.size_bytes > _SMALL_BYTES:
@@ -299,7 +309,8 @@ class Arrays(Tensors):
 
     def _read_small(self, names: Sequence[str], given: str, dtype: str, out: memoryview) -> None:
         sources: list[Any] = [self._sources[self._about.numbers[name]] for name in names]
-        joined = b"".join([it.bits() for it in sources])  # Numpy would give up the GIL for each.
+        # Numpy would release the GIL for each tensor.
+        joined = b"".join([it.bits() for it in sources])
         into = np.frombuffer(out, carrier_of(DTYPES[dtype]))
         convert(np.frombuffer(joined, carrier_of(dtype_of(names[0], given))), into)
 
@@ -327,7 +338,8 @@ def source_of(name: str, value: object) -> tuple[Source, Kind]:
 
 
 def bits_in_place(source: Source) -> npt.NDArray[np.uint8] | None:
-    """Return its bytes if they lie in order in this process's memory. They don't keep it alive."""
+    """Returns the source's bytes if they are contiguous in this process's memory. The view doesn't
+    keep the source alive."""
     if isinstance(source, np.ndarray) and source.flags.c_contiguous:
         return _MEMORY[source.ctypes.data - 1 :][: source.nbytes]
     return source.bits() if isinstance(source, InMemory) else None
@@ -336,7 +348,7 @@ def bits_in_place(source: Source) -> npt.NDArray[np.uint8] | None:
 def read_elements(
     name: str, source: Source, dtype: DType, start: int, into: npt.NDArray[Any]
 ) -> None:
-    """Fill `into` with the source's elements from `start` on, cast to that dtype."""
+    """Fills `into` with the source's elements from `start` on, cast to `dtype`."""
     if isinstance(source, InMemory):
         source = np.frombuffer(source.bits(), carrier_of(dtype_of(name, source.array_name)))
     if isinstance(source, np.ndarray) and source.flags.c_contiguous:
@@ -359,12 +371,12 @@ def check_lacks_nothing(by_rank: Sequence[frozenset[str]]) -> None:
 
 @cache
 def _name_of(dtype: np.dtype[Any]) -> str:
-    """Numpy works this out anew each time."""
+    """Caches a dtype's name, which numpy computes anew each time."""
     return dtype.name
 
 
 def _boxes(shape: tuple[int, ...], start: int, stop: int) -> Iterator[Box]:
-    """Cuts a run of elements into few enough pieces that each can be copied by its strides."""
+    """Cuts a run of elements into a few boxes, each of which one strided copy can read."""
     if not shape:
         yield (...,)
         return

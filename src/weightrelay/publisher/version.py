@@ -1,4 +1,4 @@
-"""What a publish returns."""
+"""This module defines `Version`, the result of a publish."""
 
 import re
 from collections.abc import Mapping
@@ -19,20 +19,22 @@ class Version:
 
     number: int
     hash: str
-    size_bytes: int  # of its pieces and manifest. At most that crosses each link.
-    raw_bytes: int  # of the weights and files themselves
+    # This is the size of the pieces and the manifest. At most that much crosses each link.
+    size_bytes: int
+    raw_bytes: int  # the size of the weights and files themselves
     keyframe: bool
-    changed: float | None = None  # the share of the weights; None for a keyframe
-    # As in a reply's tag. The run is higher for each new publisher, and after a failed publish.
+    changed: float | None = None  # the share of the weights that changed, or None for a keyframe
+    # These two also appear in a rollout's tag. The run rises with each new publisher, and after a
+    # failed publish.
     step: int | None = None
     run: int = 0
     is_quantized: bool = False  # Some of its matrices have elements of 8 bits or fewer.
-    repeats: int = 0  # of these weights, after the call's first version
-    repeats_bytes: int = 0  # the part of `size_bytes` that they took
+    repeats: int = 0  # how often the call committed the same weights again
+    repeats_bytes: int = 0  # the part of `size_bytes` that the repeats took
 
     @classmethod
     def of(cls, manifest: Manifest, changed: float) -> Self:
-        # A layout has its narrowest tensors last, so a large one is not read through.
+        # A layout has its narrowest tensors last, so this needn't scan all of a large layout.
         narrow = takewhile(lambda it: it.dtype.bits <= 8, reversed(manifest.layout.tensors))
         return cls(
             manifest.version,

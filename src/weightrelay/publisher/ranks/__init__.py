@@ -1,9 +1,12 @@
-"""The processes of a sharded trainer. A trainer of one process is rank 0, with no followers.
+"""This package coordinates a sharded trainer's processes, which are its *ranks*.
 
-place       which rank this process is
-meeting     how the ranks find each other, once
-group       their calls of `publish`, and the passing of messages
-messages    what those say
-ownership   which rank codes which chunks, and in what order
-edges       the bytes of a chunk that lies across shards
+A trainer of one process is rank 0, with no followers.
+
+- `place` finds out which rank this process is.
+- `meeting` lets the ranks find each other when they open their publishers.
+- `group` matches up their calls of `publish`, and passes their messages.
+- `messages` defines those messages.
+- `ownership` decides which rank codes which chunks, and in what order.
+- `edges` moves the bytes of a chunk that spans two shards.
+- `replicas` checks that ranks which hold the same rows have the same bits.
 """

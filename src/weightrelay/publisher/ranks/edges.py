@@ -1,13 +1,14 @@
-"""The lending of edges: a rank's bytes of a chunk that another rank codes. See `ownership`.
+"""This module sends *edges*: a rank's bytes of a chunk that spans several ranks' shards.
 
-Edges may be only 2% of the weights, but that is twice a usual delta. So the lender keeps a copy of
-what it last lent, and codes each edge against it. The owner has the same bits in its base, where it
-decodes the edge. It checks the result against the lender's hash, so a mistake in either copy can't
-reach the version.
+The rank that holds an edge is its *lender*, and the rank that codes the chunk is its *owner*: see
+`ownership.py`. Edges may be only 2% of the weights, but that is twice a usual delta. So the lender
+keeps a copy of what it last lent, and codes each edge as a delta against that copy. The owner has
+the same bits in its base, and decodes the edge against those. It checks the result against the
+lender's hash, so an error in either copy can't reach the version.
 
 A request costs more than a coded edge. So a lender codes its edges first, and usually sends each
-owner one message in a publish. Both have the same list of the edges between them, and a message
-names an edge by its position there.
+owner one message in a publish. Both ranks have the same list of the edges between them, and a
+message names an edge by its position in that list. A *loan* is a run of coded edges.
 """
 
 from collections import Counter, defaultdict
@@ -31,13 +32,13 @@ from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.weights.layout import Column, Layout
 
-_BATCH_BYTES = 4 << 20  # of edges, that a thread codes at one go
-_UNSENT_BYTES = 4 << 20  # of coded edges. With more than this, the lender sends what it has.
-_BATCHES_AT_ONCE = 16  # All may be for one owner, and must then fit in one message.
+_BATCH_BYTES = 4 << 20  # A thread codes this many bytes of edges at a time.
+_UNSENT_BYTES = 4 << 20  # The lender sends its coded edges once they exceed this size.
+_BATCHES_AT_ONCE = 16  # All these batches may be for one owner, and must then fit in one message.
 
 
 class Edges:
-    """Those that this rank lends or owns, for as long as the layout and the sharding last."""
+    """Holds the edges that this rank lends or owns, until the layout or the sharding changes."""
 
     def __init__(self, group: Group, layout: Layout, edges: list[Edge]) -> None:
         self._group = group
@@ -47,10 +48,12 @@ class Edges:
         is_lent = owners != group.rank
         self._owned, self._lenders = extents[~is_lent], lenders[~is_lent]
         self._copies, self._owners = Base(extents[is_lent]), owners[is_lent]
-        self.holds: Attempt | None = None  # the attempt whose bits the copies are, if that is known
+        # The copies hold this attempt's bits. It is None unless that is known.
+        self.holds: Attempt | None = None
 
     async def lend(self, own: Tensors, base: Attempt | None, pool: Executor, threads: int) -> None:
-        """`base` is the attempt that the owners hold, if they are coding a delta."""
+        """Codes this rank's edges, and sends them to their owners. `base` is the attempt that the
+        owners hold, or None if they are not coding a delta."""
         delta, self.holds = base is not None and base == self.holds, None
         batches = list(self._copies.extents.batches(_BATCH_BYTES))
         lent, sent = Counter[int](), Counter[int]()  # edges and messages, by owner
@@ -86,7 +89,7 @@ class Edges:
 
 
 class Borrower:
-    """Finds the new bits for rows of the base, in one call of `publish`."""
+    """Assembles the new bits for rows of the base, in one call of `publish`."""
 
     def __init__(
         self, group: Group, edges: Extents, lenders: Column, own: Tensors, base: Base
@@ -95,9 +98,11 @@ class Borrower:
         self._edges, self._lenders = edges, lenders
         self._by_chunk = edges.chunks.argsort()
         self._rising = edges.chunks[self._by_chunk]
-        self._loans: dict[int, memoryview] = {}  # by number, while any of its edges is unused
-        self._unused = Counter[int]()  # how many those are
-        # For each edge that has come: its loan, where its coding lies there, and its hash.
+        # Each loan is kept, by its number, while any of its edges is unused.
+        self._loans: dict[int, memoryview] = {}
+        self._unused = Counter[int]()  # the number of unused edges in each loan
+        # For each edge that has arrived, these have its loan, its coding's place there, and its
+        # hash.
         self._numbers = np.full(len(edges), ABSENT)
         self._starts_bytes, self._sizes_bytes = np.zeros((2, len(edges)), np.int64)
         self._hashes = np.zeros((len(edges), HASH_BYTES), np.uint8)
@@ -111,8 +116,11 @@ class Borrower:
             await self._await_message(int(self._lenders[lent[0]]))
 
     def join(self, rows: slice) -> Places | set[int]:
-        """Runs on a thread, after `await_loans`. If the base is not what a lender coded against, it
-        returns the rows that are wrong, and may be tried again once they are repaired."""
+        """Returns the new bits of these rows, joined from this rank's bytes and the loans.
+
+        It runs on a thread, after `await_loans`. If the base is not what a lender coded against, it
+        returns the set of wrong rows instead, and may be called again once those are repaired.
+        """
         chunks, (own, lent) = self._base.extents[rows], self._edges_of(rows)
         if not len(lent):
             return self._own.places(chunks)
@@ -144,7 +152,7 @@ class Borrower:
                 del self._loans[number]
 
     def _edges_of(self, rows: slice) -> tuple[Column, Column]:
-        """Those that this rank holds itself, and those that it is lent."""
+        """Returns these rows' edges that this rank holds itself, and those that it borrows."""
         if not len(self._edges):
             return self._by_chunk, self._by_chunk
         chunks = self._base.extents.chunks[rows]
@@ -154,7 +162,8 @@ class Borrower:
         return edges[is_own], edges[~is_own]
 
     async def _await_message(self, lender: int) -> None:
-        """Messages are taken only as they are needed, which holds back a lender that is ahead."""
+        """Takes a lender's next message. Messages are taken only as they are needed, which applies
+        backpressure to a lender that is ahead."""
         if lender in self._listening:
             await self._arrivals[lender].next()
             return
@@ -173,7 +182,7 @@ class Borrower:
 
 
 def _narrowed(places: Places, chunks: Extents, edges: Extents) -> Places:
-    """Where the edges lie, given where the chunks do."""
+    """Returns where the edges lie in memory, given where their chunks lie."""
     rows = chunks.chunks.searchsorted(edges.chunks)
     starts_bytes = np.take(places.starts, rows) + edges.offsets_bytes
     return Places(places.buffers, starts_bytes, edges.sizes_bytes, np.take(places.numbers, rows))

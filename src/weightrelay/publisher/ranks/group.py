@@ -1,9 +1,9 @@
-"""The ranks' calls of `publish`, and the messages between them.
+"""This module matches up the ranks' calls of `publish`, and carries the messages between them.
 
-Every rank listens, and only for the trainer's own certificate. Calls of `publish` are matched by
-their count, so that a rank that fell behind can't add an older step's weights to a newer version.
-During a call rank 0 watches all the others, and they watch rank 0: that is how a failure, a
-silence and in the end the version reach everyone.
+Every rank listens for the others, and accepts only the trainer's own certificate. Calls are matched
+by their sequence numbers, so that a rank that fell behind can't add an older step's weights to a
+newer version. During a call, rank 0 *watches* every other rank with a long poll, and every other
+rank watches rank 0. That is how all ranks learn of a failure, a hang, or the committed version.
 """
 
 import asyncio
@@ -36,18 +36,18 @@ from weightrelay.runtime.waiting import Notifier
 T = TypeVar("T")
 V = TypeVar("V", bound=Version | None)
 
-# The longest has a range's worth of codings that don't shrink at all, with their sizes and hashes.
+# The longest message is a range of incompressible chunks, with their sizes and hashes.
 MAX_MESSAGE_BYTES = 2 * MAX_RANGE_BYTES
 _HERE = b"here"
 _LINGER_S = 2.0
-_PAUSE_S = 0.5  # A timeout that comes so late shows that this process was paused.
-_UNREAD_MESSAGES = 4  # from each rank. Beyond these, its sends wait.
+_PAUSE_S = 0.5  # A timeout that fires this late shows that this process was paused.
+_UNREAD_MESSAGES = 4  # A rank's sends block once it has more unread messages than this.
 _ENDINGS_KEPT = 64
 
 
 @dataclass(slots=True)
 class _Inbox:
-    """One rank's messages, by topic. With one for all ranks, a message would wake every wait."""
+    """Holds one sender's messages, by topic. With a shared inbox, each would wake every reader."""
 
     unread: dict[str, bytes] = field(default_factory=dict)
     delivered: set[str] = field(default_factory=set)
@@ -56,20 +56,22 @@ class _Inbox:
 
 @dataclass(slots=True)
 class _Call:
-    """One call of `publish`, as this rank sees it."""
+    """Holds this rank's state for one call of `publish`."""
 
     number: int
     stuck_s: Callable[[], float] = lambda: 0.0
     inboxes: dict[int, _Inbox] = field(default_factory=lambda: defaultdict(_Inbox))  # by sender
-    # A message without a topic takes its number from these counts, by rank.
+    # These count the messages without a topic, by rank, and so give each its sequence number.
     sent: Counter[int] = field(default_factory=Counter)
     read: Counter[int] = field(default_factory=Counter)
-    endings: dict[int, Ending] = field(default_factory=dict)  # of the ranks that are watched
-    told: set[int] = field(default_factory=set)  # the ranks that have heard this one's ending
+    endings: dict[int, Ending] = field(default_factory=dict)  # how each watched rank's call ended
+    # the ranks that have heard how this rank's call ended
+    told: set[int] = field(default_factory=set)
 
 
 class Group:
-    """Whatever goes wrong with another rank raises Uncertain here. The callers may know better."""
+    """Connects this rank to the others. Any fault of another rank raises Uncertain here, which a
+    caller may turn into a definite error if it knows that nothing was committed."""
 
     def __init__(self, cluster: Cluster, client: Client, ranks: Ranks = ALONE) -> None:
         self.rank, self.followers = ranks.rank, range(1, ranks.count)
@@ -78,13 +80,13 @@ class Group:
         self._timeout_s = cluster.settings.publish_timeout_s
         self._watched = self.followers if self.rank == LEADER else [LEADER]
         self._call = _Call(0)
-        self._endings: dict[int, Ending] = {}  # of this rank's own calls
+        self._endings: dict[int, Ending] = {}  # how this rank's own recent calls ended
         self._watches: set[asyncio.Task[None]] = set()
         self._changes = Notifier()
 
     @asynccontextmanager
     async def joined(self) -> AsyncIterator[None]:
-        """Enters once every rank has come."""
+        """Joins the group, and enters the context once every rank has joined."""
         async with self._meeting.joined(self) if self.followers else nullcontext():
             try:
                 yield
@@ -97,14 +99,14 @@ class Group:
         work: Callable[[], Awaitable[V]],
         stuck_s: Callable[[], float] = lambda: 0.0,
     ) -> V:
-        """Runs this rank's side of a publish, and lets those who watch it know how that ended.
+        """Runs this rank's side of a call, and tells the ranks that watch it how the call ended.
 
-        `stuck_s` says for how long its oldest read of the tensors has gone on.
+        `stuck_s` returns how long this rank's oldest unfinished read of the tensors has taken.
         """
         call = self._call = _Call(number, stuck_s)
         self._changes.announce()
-        # A watch may outlast the call by a moment. If it were cancelled it would lose its
-        # connection, and rank 0 would do a handshake with every other rank at each publish.
+        # A watch may outlast the call by a moment. Cancelling it would close its connection, and
+        # rank 0 would then need a TLS handshake with every other rank at each publish.
         for rank in self._watched:
             self._watches.add(watch := asyncio.create_task(self._watch(call, rank)))
             watch.add_done_callback(self._watches.discard)
@@ -124,10 +126,11 @@ class Group:
         combine: Callable[[list[bytes]], bytes] = b"".join,
         hear: Callable[[bytes], None] = lambda _: None,
     ) -> None:
-        """The work of a call that ends well once every rank has made it, and has done `after`.
+        """Acts as a barrier: it returns once every rank has made this call and has run `after`.
 
-        That may take any time, but no rank may take much longer than another. It returns a note.
-        Rank 0 combines the notes, and each rank hears the result, unless that is empty.
+        `after` may take any time, but no rank may take much longer than another. `after` returns a
+        note. Rank 0 passes all the notes to `combine`, and each rank's `hear` gets the result,
+        unless the result is empty.
         """
 
         async def lead(note: bytes) -> None:
@@ -155,14 +158,14 @@ class Group:
         await self.take_part(come())
 
     async def take_part(self, work: Awaitable[None]) -> None:
-        """Works until a call that publishes nothing has ended."""
+        """Runs `work` until it or a watched rank ends a call that publishes nothing."""
         try:
             await first_of(self._watched_ending(), work)
         except Uncertain as error:  # Nothing has been sent to a store.
             raise Unavailable(str(error)) from None
 
     async def ending(self) -> Version:
-        """Waits until the call has ended for a rank that this one watches, and ends the same."""
+        """Waits until a watched rank's call has ended, and returns or raises its outcome."""
         version = await self._watched_ending()
         assert version is not None
         return version
@@ -177,7 +180,7 @@ class Group:
         raise getattr(errors, ending.error, Uncertain)(blame + ending.reason)
 
     async def send(self, rank: int, message: bytes, topic: str | None = None) -> None:
-        """Waits for as long as the rank is alive and has many of this one's messages unread."""
+        """Sends a message. It blocks while the rank is alive and has too many unread."""
         address, path = self._route(rank, "messages", self._call.number)
         path += f"/{topic or _next_number(self._call.sent, rank)}"
 
@@ -185,17 +188,20 @@ class Group:
             return self._client.transfer(address, "PUT", path, message)
 
         while not await self._keep_asking(rank, post):
-            message = b""  # The rank has it, so this only asks whether to go on.
+            # The rank has the message, so the next request only asks whether this rank may
+            # continue.
+            message = b""
 
     async def receive(self, rank: int, topic: str | None = None) -> bytes:
-        """Messages without a topic come in order. Race it with `ending`: it has no timeout."""
+        """Returns a rank's message on `topic`, or its next message without a topic. There is no
+        timeout, so run this concurrently with `ending`."""
         inbox, topic = self._call.inboxes[rank], topic or _next_number(self._call.read, rank)
         while topic not in inbox.unread:
             await inbox.changes.next()
         inbox.changes.announce()
         return inbox.unread.pop(topic)
 
-    # Watching.
+    # These methods watch the other ranks.
 
     async def _watch(self, call: _Call, rank: int) -> None:
         address, path = self._route(rank, "endings", call.number)
@@ -207,7 +213,8 @@ class Group:
             except Unavailable:
                 if now_s() < due_s + _PAUSE_S:
                     raise
-                return bytearray()  # This process stood still, which says nothing of the other.
+                # This process was paused, so the timeout says nothing about the other rank.
+                return bytearray()
 
         try:
             while not (reply := await self._keep_asking(rank, ask)):
@@ -227,14 +234,15 @@ class Group:
             ) from None
 
     async def _end(self, call: _Call, ending: Ending) -> None:
-        """Waits a little for the others to hear of it, since the process may exit next."""
+        """Records the call's outcome. It waits briefly until the watching ranks have heard the
+        outcome, since this process may exit next."""
         self._endings[call.number] = ending
         if len(self._endings) > _ENDINGS_KEPT:
             del self._endings[min(self._endings)]
         for inbox in call.inboxes.values():
             inbox.unread.clear()
             inbox.changes.announce()
-        call.stuck_s = lambda: 0.0  # It would keep the trainer's tensors alive.
+        call.stuck_s = lambda: 0.0  # The old callback would keep the trainer's tensors alive.
         self._changes.announce()
         await self._changes.until(
             lambda: all(rank in call.told or rank in call.endings for rank in self._watched),
@@ -246,7 +254,7 @@ class Group:
         assert roster is not None
         return roster.addresses[rank], f"/{noun}/{roster.name}/{number}/{self.rank}"
 
-    # Routes.
+    # These methods serve the other ranks' requests.
 
     def routes(self) -> Routes:
         call = r"{group}/{number:[0-9]{1,19}}/{sender:[0-9]{1,9}}"
@@ -265,10 +273,10 @@ class Group:
         pass
 
     async def _get_ending(self, request: web.Request) -> web.Response:
-        """Empty while the call goes on."""
+        """Answers a watch with this rank's `Ending`, or with an empty body during the call."""
         number, sender = await self._await_call(request)
         if not await self._changes.until(lambda: self._has_ended(number), HOLD_S):
-            if self._call.stuck_s() > self._timeout_s / 2:  # It then counts as frozen.
+            if self._call.stuck_s() > self._timeout_s / 2:  # This rank then counts as frozen.
                 raise Unavailable("a read of its tensors hangs")
             return web.Response()
         if number == self._call.number:
@@ -278,7 +286,8 @@ class Group:
         return web.Response(body=messages.encode(self._endings.get(number, forgotten)))
 
     async def _put_message(self, request: web.Request) -> web.Response:
-        """Empty while the sender is to wait. A message that comes twice, or late, is dropped."""
+        """Accepts a message, and answers with an empty body while the sender must wait. A duplicate
+        or late message is dropped."""
         message = await read_body(request, MAX_MESSAGE_BYTES)
         number, sender = await self._await_call(request)
         inbox, topic = self._call.inboxes[sender], request.match_info["topic"]

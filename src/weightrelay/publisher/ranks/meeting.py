@@ -1,4 +1,4 @@
-"""How the ranks find each other: each tells rank 0 where it listens, and hears where all do."""
+"""This module is the rendezvous: each rank tells rank 0 its address, and learns the others'."""
 
 import contextlib
 import ipaddress
@@ -20,7 +20,7 @@ from weightrelay.publisher.ranks.place import LEADER, Ranks
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.waiting import Notifier
 
-# A rank holds a request for no longer than this, so that silence can be told from waiting.
+# A rank holds a long poll for at most this long, so that a longer silence means failure.
 HOLD_S = 1.0
 ANSWER_S = HOLD_S + 2.0
 
@@ -29,12 +29,12 @@ class Hello(msgspec.Struct, frozen=True, array_like=True):
     rank: int
     count: int
     address: Address
-    nonce: str  # tells a request made again from another process's
+    nonce: str  # This distinguishes a retried request from another process's request.
     job: str = ""
 
 
 class Roster(msgspec.Struct, frozen=True, array_like=True):
-    name: str  # tells this group from one that was opened before at the same addresses
+    name: str  # This distinguishes the group from an earlier group at the same addresses.
     addresses: list[Address]  # by rank
 
 
@@ -48,7 +48,7 @@ class Meeting:
 
     @contextlib.asynccontextmanager
     async def joined(self, service: Service) -> AsyncIterator[None]:
-        """Enters once every rank has come. Until it is left, this rank listens for the others."""
+        """Enters the context once every rank has joined. This rank listens until it exits."""
         ranks, rank = self._ranks, self._ranks.rank
         async with contextlib.AsyncExitStack() as stack:
             address = await self._listen(service, stack)
@@ -87,7 +87,7 @@ class Meeting:
             self._changes.announce()
             if not await self._changes.until(lambda: self.roster, HOLD_S):
                 raise Unavailable("it is still waiting for other ranks")
-        # A newcomer can't know how many calls the others have made.
+        # A new process can't join later, since it can't know how many calls the others have made.
         if self._hellos.get(hello.rank) != hello:
             raise Unavailable(f"it has had a rank {hello.rank}: close all, and open them together")
         return web.Response(body=messages.encode(self.roster))
@@ -122,14 +122,15 @@ class Meeting:
         except WeightRelayError as error:
             if not ranks.spare_ports:
                 raise
-            for port in ranks.spare_ports:  # Whoever else has one may give any answer.
+            # Another program may own a spare port, and may give any answer.
+            for port in ranks.spare_ports:
                 with contextlib.suppress(WeightRelayError):
                     return await ask(join_address(split_address(ranks.leader)[0], port))
             raise Unavailable(str(error)) from None
 
 
 def _own_host(leader_host: str, port: int) -> str:
-    """As the leader's network knows this machine. A datagram socket connects without sending."""
+    """Returns this machine's address on the route to the leader. A UDP connect sends no packet."""
     try:
         family = socket.AF_INET6 if ":" in leader_host else socket.AF_INET
         with socket.socket(family, socket.SOCK_DGRAM) as probe:
@@ -141,7 +142,8 @@ def _own_host(leader_host: str, port: int) -> str:
 
 
 def _interface(host: str) -> str:
-    """For a name, all of them: a machine often resolves its own name to loopback."""
+    """Returns the interface to listen on. For a host name that is every interface, because a
+    machine often resolves its own name to loopback."""
     try:
         return str(ipaddress.ip_address(host))
     except ValueError:

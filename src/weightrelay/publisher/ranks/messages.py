@@ -1,11 +1,14 @@
-"""What ranks say to each other. In one publish:
+"""This module defines the messages between ranks. One publish has this exchange:
 
-rank 0          <- Offer      Recall ->  <- Ready      Upload ->  <- Uploaded      Ending ->
+1. Each follower sends an `Offer` to rank 0.
+2. If blocks of FP8 span ranks, rank 0 sends `Settle`, and gets `Ready`.
+3. If any ranks hold the same rows, rank 0 sends `Compare`, and gets `Hashes`.
+4. Rank 0 sends `Recall`, and gets `Ready`.
+5. Rank 0 sends `Upload`, and gets `Uploaded`. Meanwhile any two ranks may pass lists of `Codings`.
+6. Each follower gets rank 0's `Ending`.
 
-If any ranks are replicas, Compare and Hashes come before Recall. If the head turns out to be lost,
-rank 0 starts again from Recall, for a keyframe. While they upload, any two ranks may pass lists of
-Codings. Holdings and assignments grow with the model, so they are sent only when they change.
-If blocks of FP8 lie across ranks, Settle and Ready follow the offers.
+If the head turns out to be lost, rank 0 starts again from `Recall`, for a keyframe. Holdings and
+assignments grow with the model, so they are sent only when they change.
 """
 
 import msgspec
@@ -16,39 +19,41 @@ from weightrelay.publisher.fp8.scheme import Scheme
 from weightrelay.publisher.ranks.ownership import Assignment, Holding, Sampled
 from weightrelay.publisher.version import Version
 
-RESUMING = "nothing (it called resume)"  # in place of a step
+RESUMING = "nothing (it called resume)"  # `resume` offers this in place of a step.
 
 
 class Ended(msgspec.Struct, frozen=True, array_like=True):
-    """A rank has coded all of a stream that it expected."""
+    """A rank reports that it has reached the end of a stream that it was expecting."""
 
     is_as_expected: bool
     sampled: Sampled | None
 
 
 class Offer(msgspec.Struct, frozen=True, array_like=True):
-    """What a rank was given to publish."""
+    """A rank tells rank 0 what it was given to publish."""
 
-    moment: str | None  # its step
-    holdings: list[Holding] | None  # None if they are those that rank 0 last accepted
-    members_tag: int  # of the cluster.toml that it goes by
+    moment: str | None  # its step: see `Options.moment`
+    # This is None if the holdings are those that rank 0 last accepted.
+    holdings: list[Holding] | None
+    members_tag: int  # the tag of the members in the rank's cluster.toml
     scheme: Scheme = ()  # what it quantises
-    border_maxima: bytes = b""  # of its part of the blocks that lie across ranks
+    border_maxima: bytes = b""  # the maxima of its parts of the FP8 blocks that span ranks
     lacking: frozenset[str] = frozenset()  # parameters that its model leaves to other ranks
-    elsewhere: tuple[str, ...] = ()  # tensors that others must offer. It is sent with the holdings.
+    elsewhere: tuple[str, ...] = ()
+    # These are tensors that other ranks must offer. The field is sent only with the holdings.
     sampled: Sampled | None = None
 
 
 class Settle(msgspec.Struct, frozen=True, array_like=True, tag=True):
-    """Scale those blocks by these maxima, which are of all their parts."""
+    """Rank 0 sends the overall maxima of the FP8 blocks that span ranks, to scale those by."""
 
     border_maxima: bytes
 
 
 class Compare(msgspec.Struct, frozen=True, array_like=True, tag=True):
-    """Hash these, which another rank holds too."""
+    """Rank 0 asks a rank to hash these holdings, which another rank has too."""
 
-    holdings: list[Holding] | None  # None if they are the last ones
+    holdings: list[Holding] | None  # None means the same as last time.
 
 
 class Hashes(msgspec.Struct, frozen=True, array_like=True):
@@ -56,16 +61,16 @@ class Hashes(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Recall(msgspec.Struct, frozen=True, array_like=True, tag=True):
-    """Hold the head's bits of these chunks. Without a head, a keyframe is coming."""
+    """Rank 0 has a rank bring its base to `head`. If `head` is None, a keyframe comes next."""
 
-    assignment: Assignment | None  # None if it is the last one
+    assignment: Assignment | None  # None means the same as last time.
     head: Entry | None
-    is_resuming: bool = False  # so the tensors of this call are a checkpoint to start from
+    is_resuming: bool = False  # If True, this call's tensors are a checkpoint to start from.
 
 
 class Ready(msgspec.Struct, frozen=True, array_like=True):
-    missing: str | None = None  # why the head can't be had
-    checkpoint: int = 0  # the fingerprint of this rank's part of the last one that it loaded
+    missing: str | None = None  # why the rank can't get the head
+    checkpoint: int = 0  # the fingerprint of this rank's part of the last loaded checkpoint
 
 
 class Upload(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -73,20 +78,20 @@ class Upload(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 
 class Order(msgspec.Struct, frozen=True, array_like=True):
-    """Any of rank 0's messages, since a follower can't know which comes next."""
+    """Wraps any message from rank 0, since a follower can't know which kind comes next."""
 
     what: Settle | Compare | Recall | Upload
 
 
 class Uploaded(msgspec.Struct, array_like=True):
-    pieces: dict[int, PieceInfo]  # by index: those that the rank has put on two stores
-    hashes: dict[int, bytes]  # of each run of chunks that it packed, by the first
-    changed_bytes: int  # how much of the weights that it coded lies in elements that changed
+    pieces: dict[int, PieceInfo]  # the pieces that the rank has put on two stores, by index
+    hashes: dict[int, bytes]  # the hashes of each run of chunks that it packed, by first chunk
+    changed_bytes: int  # the total size of the changed elements in the weights that it coded
 
 
 class Ending(msgspec.Struct, frozen=True, array_like=True):
-    """How one rank's call ended: with a version or an error, or with neither if it only met."""
+    """A rank's call ends with a version or an error, or with neither if it was only a barrier."""
 
     version: Version | None
-    error: str = ""  # the name of its class
+    error: str = ""  # the name of the error's class
     reason: str = ""

@@ -1,16 +1,19 @@
-"""Which rank codes which chunks and stores which pieces, given what each one holds. No I/O.
+"""This module decides which rank codes which chunks and uploads which pieces. It does no I/O.
 
-A chunk goes to the rank that holds most of it, and the others lend that rank their *edges* of it.
-Ranks that hold the same rows are replicas, and take turns (see `replicas`). A version has the same
-pieces however the trainer is sharded: of the ranks that code for a delta's range, or for a
-keyframe's span, the *packer* is handed the others' codings, and stores them.
+A chunk's *owner* is the rank that holds most of it, and the other ranks lend the owner their
+*edges* of the chunk. Ranks that hold the same rows are replicas, and take turns (see `replicas`).
 
-A rank's part of a range may code to 70 kB, which costs less than the request that carries it. So
-in a large model, consecutive ranges form a *bundle* with one packer, to which each helper sends one
-message.
+A version has the same pieces however the trainer is sharded, so several ranks may code chunks for
+one range of a delta, or one span of a keyframe. One of those ranks is the *packer*. The others are
+*helpers*, and send their coded chunks to the packer, which uploads the pieces.
+
+A rank's part of a range may code to only 70 kB, which costs less than the request that carries it.
+So in a large model, consecutive ranges form a *bundle* with one packer, to which each helper sends
+one message.
 
 If bundles were coded in the order of the layers, each host of a pipeline would get all its pieces
-in one burst, and the last would only begin to decode as the link finished. So they are interleaved.
+in one burst, and the last host would begin to decode only as the transfer finished. So the bundles
+are interleaved.
 """
 
 import math
@@ -30,26 +33,26 @@ from weightrelay.errors import BadWeights, Corrupt
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES, Chunk, Column, Layout, Tensor
 
-# None of a bundle's pieces is stored until all of it is coded, and then one rank uploads them all.
-# So it must be a small share of the model, and of a second's traffic.
+# No piece of a bundle is uploaded until the whole bundle is coded, and then one rank uploads them
+# all. So a bundle must be a small share of the model, and of a second's traffic.
 _LEAST_BUNDLES, _MAX_BUNDLE_BYTES = 64, 1 << 30
 _GOLDEN_RATIO = (1 + 5**0.5) / 2
-_LAST_SHARES = (1 / 2, 1 / 4)  # of the largest bundle: the sizes that the last two should have
+_LAST_SHARES = (1 / 2, 1 / 4)  # The last two bundles should be these shares of the largest.
 
 
 class Holding(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A tensor, or some of its rows, that one rank was given."""
+    """A holding is a tensor, or some of its rows, that one rank was given."""
 
     name: str
     dtype: str
-    shape: tuple[int, ...]  # of the whole tensor
-    rows: tuple[int, int] | None = None  # start and stop, unless it is all of them
-    is_cast_by_default: bool = False  # by a `dtype` that doesn't name it
-    is_statistic: bool = False  # which each rank keeps up for itself, such as a running mean
+    shape: tuple[int, ...]  # the shape of the whole tensor
+    rows: tuple[int, int] | None = None  # the start and stop, or None for all the rows
+    is_cast_by_default: bool = False  # It is cast by a `dtype` rule that doesn't name it.
+    is_statistic: bool = False  # Each rank updates a statistic, such as a running mean, for itself.
 
     @property
     def span(self) -> tuple[int, int]:
-        """The start and stop of its rows. A scalar has one."""
+        """Returns the start and stop of the rows. A scalar counts as one row."""
         return self.rows or (0, self.shape[0] if self.shape else 1)
 
     @property
@@ -59,41 +62,43 @@ class Holding(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Sampled(msgspec.Struct, frozen=True, array_like=True):
-    """What a rank saw of a stream that every rank is said to have."""
+    """Summarizes what one rank saw of a `Replicated` stream."""
 
-    count: int  # of tensors
-    digest: int  # of their names, shapes and ends
-    # These are `Checksums`. The columns are empty if the caller has turned the comparison off.
+    count: int  # the number of tensors
+    digest: int  # a digest of their names, shapes and ends
+    # These come from `Checksums`. `columns` is empty if the caller has turned the comparison off.
     columns: bytes
     by_name: dict[str, int]
 
 
 class Edge(msgspec.Struct, frozen=True, array_like=True):
-    """One shard's part of a chunk that lies across several."""
+    """An edge is one shard's part of a chunk that spans several shards."""
 
     chunk: int
-    lender: int  # which may be the owner itself
+    lender: int  # This may be the owner itself.
     owner: int
     offset_bytes: int  # within the chunk
     size_bytes: int
 
 
 class Task(msgspec.Struct, frozen=True, array_like=True):
-    """What one rank does for one bundle of a delta, or one piece of a keyframe."""
+    """A task is one rank's work on one bundle of a delta, or on one piece of a keyframe."""
 
     index: int  # the number of the bundle's first range, or the piece's index
-    runs: list[tuple[int, int]]  # the starts and stops of the chunks that it codes
+    runs: list[tuple[int, int]]  # the start and stop of each run of chunks that this rank codes
     packer: int
-    helpers: list[int]  # if it is the packer, the ranks that code the rest
-    packs: dict[int, tuple[int, int]]  # and each range's chunks by its number, or the piece's
+    helpers: list[int]  # On the packer, this lists the ranks that code the rest.
+    # On the packer, this has the chunks of each range by its number, or those of a keyframe's
+    # piece.
+    packs: dict[int, tuple[int, int]]
 
 
 class Assignment(msgspec.Struct, frozen=True, array_like=True):
-    """One rank's work. Both lists are in the order of coding, which all ranks share."""
+    """An assignment is one rank's work. Both lists are in the coding order, which all share."""
 
     layout: bytes
     tasks: list[Task]
-    edges: list[Edge]  # those that it lends or owns
+    edges: list[Edge]  # the edges that the rank lends or owns
 
 
 @dataclass(frozen=True, slots=True)
@@ -113,16 +118,17 @@ class _Run(NamedTuple):
     owner: int
 
 
-_Bundle = dict[int, list[_Run]]  # by the number of each range, or of a keyframe's one piece
+# A bundle maps the number of each range, or of a keyframe's one piece, to its runs.
+_Bundle = dict[int, list[_Run]]
 
 
 def make_plan(
     holdings: Sequence[Sequence[Holding]], layout: Layout | None = None, *, delta: bool = False
 ) -> Plan:
-    """From each rank's holdings, and `layout_of` them if that is at hand. Raises BadWeights unless
-    they add up to whole tensors.
+    """Assigns the work, given each rank's holdings, and optionally their `layout_of`.
 
-    A keyframe has smaller pieces than a delta, but each chunk has the same owner in both.
+    Raises BadWeights unless the holdings add up to whole tensors. A keyframe has smaller pieces
+    than a delta, but each chunk has the same owner in both.
     """
     layout = layout or layout_of(holdings)
     holders = _Holders(layout, holdings)
@@ -166,19 +172,21 @@ def layout_of(holdings: Sequence[Sequence[Holding]]) -> Layout:
 
 
 class _Holders:
-    """For each chunk, the ranks that hold most of it. It visits shards, and never each chunk."""
+    """Finds the ranks that hold most of each chunk. It loops over shards, never over chunks."""
 
     def __init__(self, layout: Layout, holdings: Sequence[Sequence[Holding]]) -> None:
         self._layout = layout
-        # Sets of ranks, each with its number.
+        # This gives each distinct set of ranks a number.
         self.sets: dict[tuple[int, ...], int] = {(rank,): rank for rank in range(len(holdings))}
-        self.straddlers: dict[int, list[_Shard]] = {}  # the parts of chunks that lie across shards
-        self.numbers = np.zeros(layout.chunk_count, np.int64)  # of each chunk's set
+        # These are the parts of each chunk that spans several shards.
+        self.straddlers: dict[int, list[_Shard]] = {}
+        self.numbers = np.zeros(layout.chunk_count, np.int64)  # the number of each chunk's set
         by_name = defaultdict[str, dict[int, Holding]](dict)
         elsewhere = {holding.name for held in holdings[1:] for holding in held}
         for rank, held in enumerate(holdings):
             for holding in held:
-                if holding.rows or holding.name in elsewhere:  # The rest are rank 0's already.
+                # Any other tensor's chunks already default to rank 0.
+                if holding.rows or holding.name in elsewhere:
                     by_name[holding.name][rank] = holding
         for name, by_rank in by_name.items():
             if (tensor := layout.tensors[layout.numbers[name]]).size_bytes:
@@ -190,13 +198,13 @@ class _Holders:
             self.numbers[begun] = self.sets.setdefault(ranks, len(self.sets))
         for index in {first + it // CHUNK_BYTES for it, _, _ in shards if it % CHUNK_BYTES}:
             parts = self.straddlers[index] = _parts_of(self._layout.chunks[index], shards)
-            turn = index % len(parts)  # or the first rank would win every tie
+            turn = index % len(parts)  # Rotate, or the first rank would win every tie.
             most = max(parts[turn:] + parts[:turn], key=lambda it: it.stop_bytes - it.start_bytes)
             self.numbers[index] = self.sets[most.ranks]
 
 
 def _shards_of(tensor: Tensor, by_rank: dict[int, Holding]) -> list[_Shard]:
-    """In order. Raises BadWeights if they overlap or leave a gap."""
+    """Returns a tensor's shards in order. Raises BadWeights if they overlap or leave a gap."""
     total = tensor.shape[0] if tensor.shape else 1
     replicas = defaultdict[tuple[int, int], list[int]](list)
     for rank, holding in by_rank.items():
@@ -229,7 +237,7 @@ def _gap(tensor: Tensor, start: int, stop: int) -> BadWeights:
 
 
 def _parts_of(chunk: Chunk, shards: list[_Shard]) -> list[_Shard]:
-    """The shards that the chunk lies in, cut down to it and counted from its start."""
+    """Returns the shards that overlap the chunk, clipped to it, with offsets from its start."""
     parts, offset = [], chunk.offset_bytes
     for start, stop, ranks in shards[bisect_right(shards, offset, key=lambda it: it.stop_bytes) :]:
         if start >= offset + chunk.size_bytes:
@@ -239,27 +247,29 @@ def _parts_of(chunk: Chunk, shards: list[_Shard]) -> list[_Shard]:
 
 
 def _choose_owners(layout: Layout, holders: _Holders) -> list[list[_Run]]:
-    """For each range of a delta, its runs of chunks and the rank that codes each."""
+    """Returns each range of a delta as runs of chunks, each with the rank that codes it."""
     sets, pieces = (
         list(holders.sets),
         [runs_alike(it, holders.numbers) for it in plan_delta_pieces(layout)],
     )
     candidates = {run: sets[holders.numbers[run.start]] for piece in pieces for run in piece}
     owners, loads_bytes = {}, Counter[int]()
-    for run in sorted(candidates, key=lambda run: len(candidates[run])):  # least choice first
+    # Runs with the fewest candidates choose first.
+    for run in sorted(candidates, key=lambda run: len(candidates[run])):
         owner = owners[run] = min(candidates[run], key=loads_bytes.__getitem__)
         loads_bytes[owner] += layout.span_bytes(run)
     return [[_Run(run, owners[run]) for run in piece] for piece in pieces]
 
 
 def runs_alike(chunks: range, values: Column) -> list[range]:
-    """The runs of these chunks that have the same value."""
+    """Splits these chunks into runs that have the same value."""
     changes = chunks.start + 1 + np.flatnonzero(np.diff(values[chunks.start : chunks.stop]))
     return list(starmap(range, pairwise([chunks.start, *changes.tolist(), chunks.stop])))
 
 
 def _bundle(layout: Layout, ranges: list[list[_Run]]) -> list[_Bundle]:
-    """Joins ranges that several ranks share. No rank codes more of a bundle than of one range."""
+    """Groups the ranges that several ranks share into bundles. No rank's share of a bundle is
+    larger than one range."""
     limit_bytes = min(layout.size_bytes // _LEAST_BUNDLES, _MAX_BUNDLE_BYTES)
     bundles: list[_Bundle] = []
     so_far = Counter[int]()
@@ -275,11 +285,14 @@ def _bundle(layout: Layout, ranges: list[list[_Run]]) -> list[_Bundle]:
 
 
 def _in_coding_order(layout: Layout, bundles: list[_Bundle]) -> list[_Bundle]:
-    """Any run of them is spread evenly over the model. The last are small, since nothing overlaps
-    their way to the workers, but not so small that the one before them would arrive as late."""
+    """Orders the bundles so that any consecutive few are spread evenly over the model.
+
+    The last bundles are small, because no coding overlaps their transfer to the workers. But they
+    are not so small that the bundle before them would arrive just as late.
+    """
     order = sorted(range(len(bundles)), key=lambda i: i * _GOLDEN_RATIO % 1)
     sizes_bytes = np.array([_shares_bytes(layout, bundle).total() for bundle in bundles])
-    last, start = [], len(order) * 3 // 4  # Taking earlier ones would spoil the spread.
+    last, start = [], len(order) * 3 // 4  # Choosing earlier bundles would spoil the spread.
     for share in _LAST_SHARES[start - len(order) :] if order else ():
         misfits = abs(np.log(sizes_bytes[order[start:]] / (share * sizes_bytes.max())))
         last.append(order.pop(start + int(misfits.argmin())))
@@ -302,7 +315,7 @@ def _runs_of(bundle: _Bundle) -> Iterator[_Run]:
 
 
 def _shares_bytes(layout: Layout, bundle: _Bundle) -> Counter[int]:
-    """How much each rank codes."""
+    """Returns how many bytes of the bundle each rank codes."""
     shares_bytes = Counter[int]()
     for chunks, owner in _runs_of(bundle):
         shares_bytes[owner] += layout.span_bytes(chunks)
@@ -310,7 +323,7 @@ def _shares_bytes(layout: Layout, bundle: _Bundle) -> Counter[int]:
 
 
 def _choose_packer(shares_bytes: Counter[int], packed_bytes: Counter[int]) -> int:
-    """The least busy of the ranks with a large share, since the packer's own needn't travel."""
+    """Returns the least busy of the ranks with a large share, as the packer's share stays put."""
     most_bytes = max(shares_bytes.values())
     large = (rank for rank, size_bytes in shares_bytes.items() if 2 * size_bytes >= most_bytes)
     return min(large, key=lambda rank: (packed_bytes[rank], -shares_bytes[rank]))

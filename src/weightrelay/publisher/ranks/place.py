@@ -1,4 +1,4 @@
-"""Which of a sharded trainer's processes this one is."""
+"""This module finds out which of a sharded trainer's processes this one is."""
 
 import os
 import re
@@ -16,21 +16,24 @@ from weightrelay.protocol.address import Address
 from weightrelay.runtime.slurm import is_a_batch_script
 
 LEADER = 0
-_SLURM_PORTS = range(20_000, 29_000)  # below torch's 29500, and those that the kernel hands out
+# These ports are below torch's 29500, and below the kernel's ephemeral ports.
+_SLURM_PORTS = range(20_000, 29_000)
 _PORTS_TO_TRY = 8
-_HELD_PORTS: list[socket.socket] = []  # for good, since the next publisher uses the same one
+# These sockets are never closed, since the next publisher uses the same port.
+_HELD_PORTS: list[socket.socket] = []
 
 
 @dataclass(frozen=True, slots=True)
 class Ranks:
-    """This process's place among those that publish together."""
+    """Describes this process's place among the processes that publish together."""
 
     rank: int
     count: int
     leader: str  # HOST:PORT, where rank 0 listens and the others find it
-    join_timeout_s: float = 300.0  # how long the first to open waits for the last
-    local_count: int = 1  # of the ranks that share this machine's cores
-    # For ranks that could only guess a port: those to try if another job has it, and their own job.
+    join_timeout_s: float = 300.0  # how long the first rank to open waits for the last
+    local_count: int = 1  # the number of ranks that share this machine's cores
+    # Ranks that could only guess a port try the spare ports if another job has that port. `job`
+    # identifies their own job.
     spare_ports: tuple[int, ...] = field(default=(), compare=False)
     job: str = field(default="", compare=False)
 
@@ -44,10 +47,11 @@ class Ranks:
 
     @classmethod
     def from_env(cls, port: int | None = None) -> Self:
-        """As torchrun and its like describe it, or else Slurm.
+        """Reads the ranks from the environment of torchrun and similar launchers, or of Slurm.
 
-        By default rank 0 listens on a free port, which the others learn through torch.distributed,
-        or if that is not set up, on the port after MASTER_PORT, or on one of the Slurm step's own.
+        By default rank 0 listens on a free port, which the other ranks learn through
+        torch.distributed. If that is not set up, rank 0 listens on the port after MASTER_PORT, or
+        on a port that is derived from the Slurm step.
         """
         # Under srun, torchrun is Slurm's task, and all its children inherit that task's number.
         if "RANK" not in os.environ and "SLURM_JOB_ID" in os.environ:
@@ -66,7 +70,8 @@ class Ranks:
 
     @classmethod
     def _from_slurm(cls, port: int | None) -> Self:
-        """By the step's variables. A batch script has the job's too, and is only one process."""
+        """Reads the ranks from the Slurm step's variables. A batch script has the job's variables
+        too, but is only one process."""
         env = os.environ
         try:
             count = 1 if is_a_batch_script() else int(env.get("SLURM_STEP_NUM_TASKS", "1"))
@@ -96,18 +101,19 @@ ALONE = Ranks(0, 1, "localhost:0")
 
 
 def _first_host(nodes: str) -> str:
-    """Of "gpu[08-11,14],big1" it is gpu08."""
+    """Returns the first host of a Slurm node list, such as gpu08 for "gpu[08-11,14],big1"."""
     return re.sub(r"\[(\d+)[^]]*]", r"\1", nodes).partition(",")[0]
 
 
 def _counts(tasks_per_node: str) -> list[int]:
-    """Slurm writes 8, 8 and 4 as "8(x2),4"."""
+    """Expands Slurm's tasks per node, such as "8(x2),4" to 8, 8 and 4."""
     runs = re.findall(r"(\d+)(?:\(x(\d+)\))?", tasks_per_node)
     return [int(tasks) for tasks, nodes in runs for _ in range(int(nodes or 1))]
 
 
 def _step() -> tuple[int, int, int]:
-    """Jobs and steps share nodes, and a requeued job may have left ranks behind on a lost node."""
+    """Identifies this Slurm step by job, restart count and step. Jobs and steps share nodes, and a
+    requeued job may have left ranks running on a lost node."""
     env = os.environ
     restarts = int(env.get("SLURM_RESTART_COUNT", "0"))
     return int(env["SLURM_JOB_ID"]), restarts, int(env["SLURM_STEP_ID"])
@@ -122,20 +128,22 @@ def _ports_of_step() -> list[int]:
 
 
 def _distributed() -> ModuleType | None:
-    """torch.distributed, if the trainer has set it up."""
+    """Returns torch.distributed, if the trainer has set it up."""
     module = sys.modules.get("torch.distributed")
     return module if module and module.is_available() and module.is_initialized() else None
 
 
 def _agreed_port() -> int | None:
-    """MASTER_PORT is often any free port, and then the next may be taken."""
+    """Has rank 0 pick a free port, and shares it through torch.distributed. MASTER_PORT is often an
+    arbitrary free port, so the port after it may be taken."""
     if not (distributed := _distributed()):
         return None
-    # Its store, because a collective would hang unless every rank called at the same point.
+    # Use torch's key-value store, since a collective would hang unless all ranks called together.
     store = distributed.distributed_c10d._get_default_store()
     key = f"weightrelay/{os.environ.get('TORCHELASTIC_RESTART_COUNT', 0)}/port"
     if distributed.get_rank() == LEADER and not store.check([key]):
-        # While it is bound but not listening, only a server that asks for this port can have it.
+        # While this socket is bound but not listening, only a server that asks for the port by
+        # number can get it.
         _HELD_PORTS.append(holder := socket.socket())
         holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)
         holder.bind(("", 0))

@@ -1,8 +1,9 @@
-"""Rows that several ranks hold. No I/O.
+"""This module checks the rows that several ranks hold. It does no I/O.
 
-Such ranks take turns at coding them, which is right only if they have the same bits. Names and
-shapes can't show that: a model that is cut by hand has equal ones on every rank. So at each publish
-every rank hashes what it shares with another, and rank 0 compares the hashes.
+Such ranks take turns at coding the rows, which is correct only if they all have the same bits.
+Names and shapes can't prove that, since a model that is sharded by hand has equal names and shapes
+on every rank. So at each publish every rank hashes what it shares with another rank, and rank 0
+compares the hashes.
 """
 
 from collections import Counter
@@ -20,11 +21,12 @@ from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import Layout, Tensor
 
-_Part = tuple[str, tuple[int, int]]  # a tensor's name, and some of its rows
+_Part = tuple[str, tuple[int, int]]  # A part is a tensor's name, and some of its rows.
 
 
 def with_statistics_once(holdings: Sequence[Sequence[Holding]]) -> list[list[Holding]]:
-    """A batch norm's differ between true replicas too. The first rank's count, as in DDP."""
+    """Keeps each statistic on its first rank only, as DDP does. A batch norm's statistics differ
+    even between true replicas."""
     if len(holdings) == 1:
         return [list(holdings[0])]
     firsts: dict[_Part, int] = {}
@@ -35,7 +37,7 @@ def with_statistics_once(holdings: Sequence[Sequence[Holding]]) -> list[list[Hol
 
 
 def shared(holdings: Sequence[Sequence[Holding]]) -> list[list[Holding]]:
-    """For each rank, those of its holdings that another rank has too."""
+    """Returns, for each rank, those of its holdings that another rank has too."""
     if len(holdings) == 1:
         return [[]]
     counts = Counter(_part(it) for held in holdings for it in held if it.span[0] < it.span[1])
@@ -43,7 +45,7 @@ def shared(holdings: Sequence[Sequence[Holding]]) -> list[list[Holding]]:
 
 
 def extents_of(holdings: Sequence[Holding]) -> Extents:
-    """The bytes of one rank's holdings, in a layout of those tensors alone."""
+    """Returns the extents of one rank's holdings, in a layout of only those tensors."""
     layout = Layout([Tensor(it.name, DTYPES[it.dtype], it.shape) for it in holdings])
     held_bytes = np.zeros((len(holdings), 2), np.int64)
     for it in holdings:
@@ -55,7 +57,7 @@ def extents_of(holdings: Sequence[Holding]) -> Extents:
 
 
 def by_name(extents: Extents, hashes: ByteRows) -> dict[str, bytes]:
-    """One hash for each tensor, from those of what `extents_of` returned."""
+    """Combines the hashes of the rows of `extents_of` into one hash for each tensor."""
     names = extents.layout.numbers
     rows = pairwise(extents.tensors.searchsorted(np.arange(len(names) + 1)).tolist())
     return {
@@ -67,7 +69,7 @@ def by_name(extents: Extents, hashes: ByteRows) -> dict[str, bytes]:
 def check_alike(
     holdings: Sequence[Sequence[Holding]], hashes: Sequence[Mapping[str, bytes]]
 ) -> None:
-    """Takes what `shared` returned, and each rank's hashes of that."""
+    """Raises BadWeights unless the ranks' hashes agree on the holdings that `shared` returned."""
     firsts: dict[_Part, int] = {}
     for rank, held in enumerate(holdings):
         for holding in held:
@@ -80,7 +82,7 @@ def check_alike(
 
 
 def check_samples(by_rank: Sequence[Sampled | None]) -> None:
-    """Raise BadWeights unless the ranks' replicated streams agree, or none has one."""
+    """Raises BadWeights unless the ranks' replicated streams agree, or no rank has one."""
     first, *others = by_rank
     for rank, other in enumerate(others, 1):
         if first is None and other is None:
@@ -101,7 +103,8 @@ def check_samples(by_rank: Sequence[Sampled | None]) -> None:
 
 
 def _check_sums(first: Sampled, others: list[Sampled]) -> None:
-    """The other ranks' checksums of their shares must add up to rank 0's of the same elements."""
+    """Raises BadWeights unless the other ranks' checksums of their shares add up to rank 0's
+    checksums of the same elements."""
     by_name, columns = dict(first.by_name), np.frombuffer(first.columns, np.int64)
     for other in others:
         columns = columns - np.frombuffer(other.columns, np.int64)

@@ -1,4 +1,4 @@
-"""Runs the ranks' calls for a stream, and remembers what the next stream should bring."""
+"""This module runs the ranks' calls for a stream, and remembers what the next one should bring."""
 
 import asyncio
 from collections.abc import Awaitable, Callable
@@ -25,14 +25,17 @@ _MANY_SHARED_BYTES = 1 << 30
 
 
 def unanimous(notes: list[bytes]) -> bytes:
-    """Combine the notes of a call's first meeting. A rank that has no stream gives an empty one."""
+    """Returns the note that all ranks gave at a call's first meeting, or b"" if they differ. A rank
+    that has no stream gives an empty note."""
     return notes[0] if len(set(notes)) == 1 else b""
 
 
 class Streams:
-    """A publish has three calls of the group, numbered from `meeting` on. A stream that is expected
-    is published in the second. One that is kept whole is published in the third, as a state dict
-    is, so some ranks may give a stream and others a state dict."""
+    """Publishes streams, in the three group calls that are numbered from `meeting` on.
+
+    An expected stream is published in the second call. A stream that is kept whole is published in
+    the third, like a state dict, so some ranks may give a stream while others give a state dict.
+    """
 
     def __init__(self, group: Group, ranks: Ranks, share: Share, copier: Copier) -> None:
         self._group, self._ranks, self._share, self._copier = group, ranks, share, copier
@@ -40,7 +43,7 @@ class Streams:
         self._has_warned = False
 
     def forget(self) -> None:
-        """The head may now have another layout, or the ranks other shares, than the last stream."""
+        """Stops expecting the last stream's tensors, as the layout or shares may have changed."""
         self._expected = None
 
     def pairs_of(self, weights: object) -> Pairs:
@@ -51,10 +54,11 @@ class Streams:
     async def begin(
         self, meeting: int, dtype: object, pairs: Pairs, *, may_expect: bool, snapshots: bool
     ) -> Intake:
-        """Meet the other ranks before any begins its stream, which may have collectives.
+        """Meets the other ranks before any of them starts its stream, which may run collectives.
 
-        Either all ranks expect their streams or none does. Otherwise some streams would wait for
-        the coder, and the coder for the offer of a rank that is waiting for those streams.
+        Either all ranks expect their streams or none does. A mixture would deadlock: some streams
+        would wait for the coder, and the coder for the offer of a rank that waits for those
+        streams.
         """
         last, group = self._expected, self._group
         expected = last if last and may_expect and last.rules == rules_of(dtype) else None
@@ -70,7 +74,7 @@ class Streams:
     async def finish(
         self, meeting: int, intake: Intake, dtype: object, work: Callable[[Tensors], Awaitable[V]]
     ) -> V:
-        """Do `work`, which is a publish or a resume, while the trainer feeds the intake."""
+        """Runs `work`, a publish or a resume, while the trainer feeds the intake."""
         if intake.expected:
             try:
                 return await self._group.call(meeting + 1, lambda: work(intake), intake.stuck_s)
@@ -94,15 +98,16 @@ class Streams:
                     f"{held.name!r} was cast before the stream showed it to be a scale: publish"
                     " again"
                 )
-        # Those that were coded have been cast already, and rank 0 must hear of every cast.
+        # Tensors that were already coded have been cast, and rank 0 must hear of every cast.
         tensors.holdings, elsewhere = about.holdings, intake.pairs.elsewhere
         tensors.sampled, tensors.elsewhere = intake.pairs.sampled, tuple(sorted(elsewhere))
         try:
             version = await work(tensors)
-        except BadWeights:  # It was refused, so the head is still the last stream.
+        except BadWeights:  # The version was refused, so the head is still the last stream.
             self._expected = last
             raise
-        # A rank that lends bytes to others, or compares them, needs all its tensors at one time.
+        # A rank that lends edges to other ranks, or compares replicas, needs all its tensors at
+        # once. Only a rank that did neither can code its next stream as it arrives.
         if not tensors.left_bytes and (version or self._share.has_head_layout):
             size_bytes = sum(it.size_bytes for it in about.holdings)
             self._expected = Expected(

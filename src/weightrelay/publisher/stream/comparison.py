@@ -1,8 +1,9 @@
-"""Shows that what the ranks take from a replicated stream is exactly what rank 0 was given.
+"""This module checks that the ranks' shares of a replicated stream equal what rank 0 was given.
 
-Each other rank takes checksums of its share of every tensor, and rank 0 of the same elements in its
-own stream. The checksums add up, so rank 0 needn't know where the others' shares meet. A device
-sums its own tensors, so no more crosses its bus than a rank's share. See journal/streams.md.
+Each other rank takes checksums of its share of every tensor, and rank 0 takes checksums of the same
+elements in its own stream. The checksums are additive, so rank 0 needn't know the boundaries
+between the other ranks' shares. A device sums its own tensors, so only a rank's share crosses the
+device's bus. See journal/streams.md.
 """
 
 import threading
@@ -16,20 +17,21 @@ from weightrelay.publisher.casting import carrier_of, dtype_of
 from weightrelay.publisher.tensors import Lazy, Read, Source, bits_in_place, read_elements
 from weightrelay.weights.layout import Column
 
-_SLICE_BYTES = 512 * cells.SUMS_ROW_BYTES  # One thread sums so much at a time.
+_SLICE_BYTES = 512 * cells.SUMS_ROW_BYTES  # One thread sums this much at a time.
 _MULTIPLIERS = np.array([0x9E3779B97F4A7C15, 0xBF58476D1CE4E5B9, 0x94D049BB133111EB], np.uint64)
 
 
 class Checksums:
-    """These are `cells`' sums of rows and of columns, for one rank's stream."""
+    """Accumulates the row and column sums of `codec.cells` for one rank's stream."""
 
     def __init__(self) -> None:
-        self.by_name: dict[str, int] = {}  # Each is made from that tensor's sums of rows.
-        self.columns = np.zeros(cells.SUMS_COLUMNS, np.int64)  # of all tensors together
+        self.by_name: dict[str, int] = {}  # a digest of each tensor's row sums
+        # the column sums of all the tensors together
+        self.columns = np.zeros(cells.SUMS_COLUMNS, np.int64)
         self._lock = threading.Lock()
 
     def reads(self, name: str, source: Source, array_name: str, elements: range) -> Iterator[Read]:
-        """Yield calls that add these elements, which must begin between two rows of the sums."""
+        """Yields calls that add these elements, which must begin at a boundary between rows."""
         carrier = carrier_of(dtype := dtype_of(name, array_name))
 
         def add(some: range) -> None:
@@ -60,7 +62,7 @@ def _sums_of(bits: np.ndarray[tuple[int], np.dtype[np.uint8]]) -> Column:
 
 
 def _digest(rows: Column, first: int) -> int:
-    """Return the XOR of a hash of each row's sum and number. The hash is that of SplitMix64."""
+    """Returns the XOR of the SplitMix64 hashes of each row's sum and number."""
     numbers = np.arange(first, first + len(rows), dtype=np.uint64)
     mixed = rows.view(np.uint64) + numbers * _MULTIPLIERS[0]
     for multiplier in _MULTIPLIERS[1:]:

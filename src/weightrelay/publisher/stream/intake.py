@@ -1,8 +1,9 @@
-"""Takes a stream's tensors as they arrive, so that the trainer may free each one at once.
+"""This module takes a stream's tensors as they arrive, so that the trainer can free each at once.
 
-A tensor that was expected is copied into a few blocks of memory, which the publisher's loop codes
-and hands back. Most of a large one in host memory is lent instead, and coded where it lies, unless
-a snapshot is wanted. Any other tensor is kept whole until the stream ends.
+An expected tensor is copied into a small pool of blocks, which the publisher's loop codes and then
+returns to the pool. Most of a large tensor in host memory is instead *lent*: it is coded in place
+while the trainer waits, unless a snapshot is wanted. An unexpected tensor is kept whole until the
+stream ends.
 """
 
 import asyncio
@@ -42,24 +43,25 @@ from weightrelay.weights.dtypes import DTYPES, DType
 from weightrelay.weights.layout import CHUNK_BYTES, Column
 
 _BLOCK_BYTES = 8 * CHUNK_BYTES  # One thread codes a block in one call of the kernel.
-_SLICE_BYTES = 2 * CHUNK_BYTES  # One thread copies so much at a time.
-# Of a lent tensor, so much for each thread is copied, to be coded while the next item is made.
+_SLICE_BYTES = 2 * CHUNK_BYTES  # One thread copies this much at a time.
+# The tail of a lent tensor, this much for each thread, is copied. So the threads have something to
+# code while the trainer makes the next item.
 _TAIL_BYTES = 2 * CHUNK_BYTES
 _LENT_BLOCK_BYTES = 16 * CHUNK_BYTES
-# The coder would slow a snapshot's copies, so it waits while they take this share of the time.
+# Coding would slow a snapshot's copies, so it pauses while they take over this share of the time.
 _BUSY_SHARE, _LOOK_EVERY_S = 1 / 3, 0.02
 _CACHE_LINE_BYTES = 64
-# A rank may get no tensor for most of a stream. So a wait for the next item counts as a hang only
-# after this many times as long as a read does.
+# A rank may get no tensor for most of a stream. So the timeout for the next item is this many times
+# the timeout for a read.
 _PATIENCE = 20
 
 Bits = npt.NDArray[np.uint8]
 
 
 class Expected(NamedTuple):
-    """What this rank's last stream brought."""
+    """Describes this rank's last stream, which the next stream is expected to match."""
 
-    call: int  # the number of the call that it came in
+    call: int  # the number of the group call that brought it
     rules: Rules
     kinds: dict[str, Kind]
     about: Description
@@ -71,36 +73,39 @@ class Expected(NamedTuple):
 class Block:
     bits: Bits
     used_bytes: int = 0
-    # Each run of whole chunks has its tensor, its offset there, its size, and its place in `bits`.
+    # Each run of whole chunks has a tensor's name, and its offset in that tensor, its size and its
+    # offset in `bits`.
     names: list[str] = field(default_factory=list)
     runs_bytes: list[tuple[int, int, int]] = field(default_factory=list)
     is_lent: bool = False  # `bits` is the trainer's own memory.
 
 
 class Intake(Tensors):
-    """One stream. The trainer's thread calls `feed`, and the loop takes the blocks."""
+    """Receives one stream. The trainer's thread calls `feed`, and the loop takes the blocks."""
 
     def __init__(
         self, pairs: Pairs, expected: Expected | None, copier: Copier, *, snapshots: bool
     ) -> None:
         super().__init__(expected.about.holdings if expected else [], is_in_place=True)
         self.pairs, self.expected, self._copier = pairs, expected, copier
-        self.kinds: dict[str, Kind] = {}  # of the parts that have come
-        self.base: Base | None = None  # into which the blocks were coded
+        self.kinds: dict[str, Kind] = {}  # the kinds of the parts that have arrived
+        self.base: Base | None = None  # the base into which the blocks were coded
         self._kept: dict[str, object] = {}
         self._loop = asyncio.get_running_loop()
         self._ended = asyncio.Event()
         self._error: WeightRelayError | None = None
         self._is_dropped = False  # The call has ended, so nothing more is copied.
         self._asked_at_s = self._read_at_s = math.inf
-        self._copies: list[Read] = []  # of the present item
-        # A block is free, or being filled, or full but not yet copied into, or ready for the loop.
+        self._copies: list[Read] = []  # the planned copies of the current item
+        # A block is first free, then filling, then full (all its copies are planned), and then
+        # ready for the loop (the copies are made).
         self._free = queue.SimpleQueue[Bits | None]()
         self._filling: Block | None = None
         self._full: list[Block] = []
         self._ready = asyncio.Queue[Block | None]()
         self._most_full = math.ceil(copier.threads / 2)
-        self._lent_count, self._returned = 0, queue.SimpleQueue[bool]()  # False ends all loans.
+        # The loop puts True in `_returned` for each lent block, or False to end all the loans.
+        self._lent_count, self._returned = 0, queue.SimpleQueue[bool]()
         self._is_snapshot, self._began_at_s, self._copying_s = False, now_s(), 0.0
         if expected:
             count = copier.threads + 2 * self._most_full + 2
@@ -129,11 +134,11 @@ class Intake(Tensors):
     def stuck_s(self) -> float:
         return max(now_s() - self._read_at_s, (now_s() - self._asked_at_s) / _PATIENCE)
 
-    # On the trainer's thread.
+    # These methods run on the trainer's thread.
 
     def feed(self, stream: Stream) -> None:
-        """Read the stream to its end, even after a failure. Its items may come from collectives, in
-        which the other ranks would wait for this one."""
+        """Reads the stream to its end, even after a failure. Its items may come from collectives,
+        in which the other ranks would wait for this rank."""
         items = items_of(stream)
         while self._take_next(items):
             pass
@@ -142,12 +147,13 @@ class Intake(Tensors):
         self.end(None)
 
     def end(self, error: WeightRelayError | None) -> None:
-        """Only the first call counts. A signal's handler may make it."""
+        """Ends the stream. Only the first call counts, and a signal handler may make it."""
         self._is_dropped |= error is not None
         self._on_the_loop(self._end, error)
 
     def _take_next(self, items: Iterator[Any]) -> bool:
-        """The item lives only in this frame, so it is freed before the next is asked for."""
+        """Takes one item, and returns False at the end of the stream. Only this frame refers to the
+        item, so it is freed before the next item is requested."""
         self._asked_at_s = now_s()
         try:
             item = next(items)
@@ -185,7 +191,7 @@ class Intake(Tensors):
         number, threads = about.numbers[part.name], self._copier.threads
         dtype, start_bytes = DTYPES[about.holdings[number].dtype], about.starts_bytes.item(number)
         all_bytes = part.size * carrier_of(dtype).itemsize
-        chunks = (all_bytes - threads * _TAIL_BYTES) // CHUNK_BYTES  # that may be lent
+        chunks = (all_bytes - threads * _TAIL_BYTES) // CHUNK_BYTES  # how many may be lent
         if chunks <= 0 or self._is_snapshot or (bits := _published_bits(part, dtype)) is None:
             self._put_in_blocks(part, dtype, start_bytes, 0, all_bytes)
             return
@@ -205,7 +211,8 @@ class Intake(Tensors):
     def _put_in_blocks(
         self, part: Part, dtype: DType, start_bytes: int, done_bytes: int, all_bytes: int
     ) -> None:
-        """Copy from `done_bytes` to `all_bytes` of a part at `start_bytes` in its tensor."""
+        """Plans the copy of a part's bytes from `done_bytes` to `all_bytes` into blocks. The part
+        begins at `start_bytes` in its tensor."""
         while done_bytes < all_bytes and (block := self._open_block()):
             at_bytes, size_bytes = block.used_bytes, all_bytes - done_bytes
             if size_bytes > _BLOCK_BYTES - at_bytes:
@@ -223,7 +230,7 @@ class Intake(Tensors):
                 self._flush()
 
     def _open_block(self) -> Block | None:
-        """Wait for a free block if one is needed. There is none once the call has ended."""
+        """Returns the block to fill, and waits if none is free. It is None once the call ends."""
         if self._filling is None and not self._is_dropped:
             if self._free.empty():
                 self._flush()
@@ -248,7 +255,7 @@ class Intake(Tensors):
                 self._copies.append(partial(copy_past_caches, into, bits[start:][: len(into)]))
 
     def _flush(self) -> None:
-        """Make the planned copies, and hand the full blocks to the loop."""
+        """Makes the planned copies, and hands the full blocks to the loop."""
         copies, full, self._copies, self._full = self._copies, self._full, [], []
         left = deque(() if self._is_dropped else copies)
         helping, self._read_at_s = [], now_s()
@@ -256,7 +263,8 @@ class Intake(Tensors):
             for _ in range(1, min(self._copier.threads, len(left))):
                 helping.append(self._copier.pool.submit(_run_all, left))
             _run_all(left)
-        finally:  # The caller may free the tensors next, whatever was raised.
+        finally:
+            # Wait for the copies whatever was raised, since the caller may free the tensors next.
             left.clear()
             wait(helping)
             self._copying_s += now_s() - self._read_at_s
@@ -267,19 +275,19 @@ class Intake(Tensors):
             self._on_the_loop(self._ready.put_nowait, block)
 
     def _on_the_loop(self, call: Callable[[Any], None], argument: object) -> None:
-        with contextlib.suppress(RuntimeError):  # A signal's handler has closed the publisher.
+        with contextlib.suppress(RuntimeError):  # A signal handler has closed the publisher.
             self._loop.call_soon_threadsafe(call, argument)
 
-    # On the loop.
+    # These methods run on the loop.
 
     async def next_block(self) -> Block | None:
-        """Return None after the last block, and raise the stream's failure at once."""
+        """Returns the next block, or None after the last. Raises the stream's error at once."""
         block = await self._ready.get()
         while self._is_snapshot and self._is_busy_copying():
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(self._ended.wait(), _LOOK_EVERY_S)
         if block is None:
-            self._ready.put_nowait(None)  # for the other callers
+            self._ready.put_nowait(None)  # The other callers must see the end too.
         if self._error:
             raise self._error
         return block
@@ -296,14 +304,14 @@ class Intake(Tensors):
             raise self._error
 
     def drop(self) -> None:
-        """The call has ended, so the rest of the stream is read and thrown away."""
+        """Discards the rest of the stream, which is still read, because the call has ended."""
         self._is_dropped, self.base, self._kept = True, None, {}
         self._free.put(None)
         self._returned.put(False)
 
     def take_all(self) -> dict[str, object]:
-        """Return every part of a stream that has ended. Those that were coded are copied out of
-        the base, since that has to become the head's again."""
+        """Returns every part of a stream that has ended. Parts that were already coded are copied
+        out of the base, because the base has to be restored to the head's bits."""
         kept, self._kept = self._kept, {}
         for name in self.kinds.keys() - kept.keys():
             assert self.expected and self.base
@@ -331,14 +339,14 @@ class Intake(Tensors):
 
 
 def _published_bits(part: Part, dtype: DType) -> Bits | None:
-    """Return the trainer's memory from the part's start on, if it needs no cast or reordering."""
+    """Returns the trainer's memory from the part's start on, unless it must be converted."""
     bits = bits_in_place(part.source) if dtype.array_name == part.kind[0] else None
     return None if bits is None else bits[part.first * carrier_of(dtype).itemsize :]
 
 
 def _run_all(copies: deque[Read]) -> None:
-    """Several threads take from the same copies. They leave none in the queue, since a pool's
-    thread may keep its last job for a moment."""
+    """Runs copies from a queue that several threads share. Each is removed from the queue, since a
+    pool's thread may keep its last job, and so the tensors, alive for a moment."""
     while True:
         try:
             copy = copies.popleft()
@@ -348,7 +356,8 @@ def _run_all(copies: deque[Read]) -> None:
 
 
 def _room_for(size_bytes: int) -> Bits:
-    """A large tensor gets its own pages, since glibc might keep them after it is freed."""
+    """Allocates memory. A large tensor gets its own mapping, since glibc might not return the pages
+    to the kernel once the tensor is freed."""
     if size_bytes < CHUNK_BYTES:
         return np.empty(size_bytes, np.uint8)
     return np.frombuffer(new_slab(size_bytes), np.uint8)

@@ -1,4 +1,4 @@
-"""A stream that was kept until it ended. Each tensor is freed as soon as it is in the base."""
+"""This module holds a stream that was kept whole, and frees each tensor once it is in the base."""
 
 from collections.abc import Collection, Mapping
 
@@ -20,12 +20,12 @@ class Kept(Arrays):
 
     @property
     def left_bytes(self) -> int:
-        """How much of it this rank has not coded, since other ranks have."""
+        """Returns how many bytes this rank has not coded, because other ranks coded them."""
         return sum(self._left_bytes)
 
     def forget(self, chunks: Extents) -> None:
         for name, offset_bytes, size_bytes in chunks:
-            if (number := self._about.numbers.get(name)) is None:  # It is a file.
+            if (number := self._about.numbers.get(name)) is None:  # The chunk belongs to a file.
                 continue
             start = offset_bytes - self._about.starts_bytes.item(number)
             held_bytes = min(start + size_bytes, self._sizes_bytes[number]) - max(start, 0)

@@ -1,4 +1,4 @@
-"""Turns the items of a stream into this rank's parts of tensors."""
+"""This module turns the items of a stream into this rank's parts of tensors."""
 
 import math
 import sys
@@ -26,7 +26,7 @@ Stream = Iterable[Pair | Iterable[Pair] | Mapping[str, Any]]
 
 _DICT_ITEMS: tuple[type, ...] = type({}.items()), type(OrderedDict[str, Any]().items())
 _LEAST_PART_BYTES = 4 * CHUNK_BYTES
-_SAMPLED_ELEMENTS = 64  # at each end of a tensor
+_SAMPLED_ELEMENTS = 64  # This many elements are sampled at each end of a tensor.
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,14 +36,14 @@ class Replicated:
 
     stream: Stream
     _: KW_ONLY
-    # The comparison has rank 0 read the whole model where it lies. Without it, only the ends of
-    # each tensor are compared, so ranks that differ elsewhere publish a mixture. Turn it off only
-    # if the tensors are equal by construction. See journal/streams.md.
+    # The comparison makes rank 0 read the whole model in place. Without it, only the ends of each
+    # tensor are compared, so ranks that differ elsewhere publish a mixture. Turn it off only if the
+    # tensors are equal by construction. See journal/streams.md.
     compare: bool = True
 
 
 class Part(NamedTuple):
-    """Some rows of a tensor, or all of it. It is valid until the stream's next item."""
+    """A part is some or all rows of a tensor. It is valid until the stream's next item."""
 
     name: str
     source: Source
@@ -52,12 +52,12 @@ class Part(NamedTuple):
 
     @property
     def size(self) -> int:
-        """In elements."""
+        """Returns the number of elements."""
         return math.prod(self.kind[1])
 
 
 def is_stream(weights: Any) -> bool:
-    """Tell a stream from the other things that can be iterated, such as a module or a tensor."""
+    """Tells a stream from other iterable things, such as a module or a tensor."""
     is_other = isinstance(weights, Mapping | str | bytes) or any(
         hasattr(weights, it) for it in ("state_dict", "dtype")
     )
@@ -65,21 +65,21 @@ def is_stream(weights: Any) -> bool:
 
 
 def unless_dict_items(weights: Any) -> Any:
-    """Return the dict whose items these are. Its tensors are all alive, and its ties are known."""
+    """Turns `dict.items()` back into a dict, since its tensors are all alive and its ties known."""
     return dict(weights) if type(weights) in _DICT_ITEMS else weights
 
 
 def items_of(stream: Iterable[Any]) -> Iterator[Any]:
-    """Yield the stream's pairs and buckets, and keep no reference to one that has been yielded.
+    """Yields the stream's pairs and buckets, and keeps no reference to any that it has yielded.
 
     Only a list, a tuple or a dict holds all of its tensors at once. Any other bucket may make each
-    tensor in the memory of the last, so its pairs are yielded one by one.
+    tensor in the previous tensor's memory, so its pairs are yielded one by one.
     """
     return chain.from_iterable(map(_one_by_one, _started_late(stream)))
 
 
 def _started_late(stream: Iterable[Any]) -> Iterator[Any]:
-    """A stream may also fail as its iterator is made."""
+    """Defers `iter(stream)` to the first item, because making the iterator may fail too."""
     yield from stream
 
 
@@ -93,15 +93,16 @@ def _one_by_one(item: Any) -> Iterator[Any]:
 
 
 class Pairs:
-    """Checks the items of one stream, and remembers what came."""
+    """Checks the items of one stream, and remembers which tensors came."""
 
     def __init__(self, ranks: Ranks, *, is_replicated: bool, compares: bool = False) -> None:
         self._ranks, self._is_shared = ranks, is_replicated and ranks.count > 1
         self._checksums = Checksums() if compares else None
-        self._wholes: dict[str, Kind] = {}  # of a replicated stream
+        self._wholes: dict[str, Kind] = {}  # the whole tensors of a replicated stream
         self.names: dict[str, None] = {}  # in the order in which they came
         self.elsewhere: set[str] = set()  # the DTensors of which this rank has no part
-        self._samples = 0  # the XOR of a digest of each tensor, so their order doesn't count
+        # This is the XOR of a digest of each tensor, so it doesn't depend on their order.
+        self._samples = 0
 
     @property
     def sampled(self) -> Sampled | None:
@@ -112,14 +113,14 @@ class Pairs:
         return Sampled(len(self.names), self._samples, *compared)
 
     def scales(self) -> frozenset[str]:
-        """Return the scales of a replicated stream, which a rank's share alone may not show."""
+        """Returns the names of a replicated stream's scales, which one share may not reveal."""
         wholes = self._wholes.items()
         return frozenset(find_scales([Tensor(n, dtype_of(n, it[0]), it[1]) for n, it in wholes]))
 
     def parts_of(self, item: Any) -> tuple[list[Part], list[Read]]:
-        """Return this rank's parts of a pair or a bucket, and the calls that take its checksums."""
+        """Returns this rank's parts of a pair or a bucket, and the calls that checksum them."""
         pairs, has_torch = _pairs_in(item), False
-        if "torch" in sys.modules:  # Otherwise these are not its tensors.
+        if "torch" in sys.modules:  # If torch is not imported, these can't be torch's tensors.
             from weightrelay.publisher.torch.state import readable_pair
 
             readable = (readable_pair(*pair, self._ranks.count) for pair in pairs)
@@ -135,7 +136,8 @@ class Pairs:
                 self.elsewhere.add(name)
                 continue
             part = Part(name, *source_of(name, value))
-            if self._is_shared and part.kind[2] is None:  # Rows are a rank's own already.
+            # `Rows` are already this rank's own share.
+            if self._is_shared and part.kind[2] is None:
                 self._samples ^= _sample(part)
                 self._wholes[name] = part.kind
                 parts += (own := share_of(part, self._ranks))
@@ -147,7 +149,7 @@ class Pairs:
         return parts, reads
 
     def _compared(self, whole: Part, own: list[Part]) -> list[range]:
-        """Rank 0 takes checksums of all but its share, and every other rank of its share."""
+        """Returns the elements to checksum: a rank's own share, or on rank 0 all the rest."""
         start, stop = (own[0].first, own[0].first + own[0].size) if own else (0, 0)
         if not self._checksums:
             return []
@@ -156,11 +158,11 @@ class Pairs:
 
 
 def share_of(whole: Part, ranks: Ranks) -> list[Part]:
-    """Return this rank's rows of a tensor that every rank has, if it gets any.
+    """Returns this rank's rows, if any, of a tensor that every rank has.
 
-    Many ranks share each large tensor, since they receive it together and wait for the slowest.
-    The cuts lie between chunks, so no rank needs another's bytes. They depend only on the tensor,
-    so a rank keeps its share when the stream's order changes.
+    Many ranks share each large tensor, because they all receive it together and wait for the
+    slowest rank. The cuts lie between chunks, so no rank needs another rank's bytes. The cuts
+    depend only on the tensor, so a rank keeps its share when the stream's order changes.
     """
     array_name, shape, _ = whole.kind
     turn = (ranks.rank - zlib.crc32(whole.name.encode(errors="replace"))) % ranks.count
@@ -194,7 +196,7 @@ def _pairs_in(item: Any) -> list[Pair]:
 
 
 def _sample(whole: Part) -> int:
-    """Digest a tensor's name, shape and ends, which shows a shard that is passed for the whole."""
+    """Hashes a tensor's name, shape and ends, which detects a shard passed as a whole tensor."""
     dtype = dtype_of(whole.name, whole.kind[0])
     ends = np.empty((2, min(whole.size, _SAMPLED_ELEMENTS)), carrier_of(dtype))
     if ends.size:

@@ -1,8 +1,9 @@
-"""Codes a stream's blocks as they arrive, and stores each piece as soon as it is whole.
+"""This module codes a stream's blocks as they arrive, and uploads each piece once it is complete.
 
-The trainer chooses the order, and its ranks may wait for each other between two tensors. So nothing
-here may hold up one rank's stream until another's goes on. A stream waits only for the coder, and
-for whole pieces to reach the stores. The codings of a piece that still lacks a tensor are kept.
+The trainer chooses the order, and its ranks may wait for each other between two tensors. So to
+avoid a deadlock, nothing here may block one rank's stream until another rank's stream advances. A
+stream waits only for the coder, and for complete pieces to reach the stores. The coded chunks of a
+piece that still lacks a tensor stay in memory.
 """
 
 import asyncio
@@ -31,16 +32,17 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.layout import CHUNK_BYTES, Column
 
-_ROOM_BYTES, _ROOM_SHARE = 32 << 20, 0.03  # for whole pieces on their way, as in the outbox
+# These limit the memory of complete pieces in flight, as in the outbox.
+_ROOM_BYTES, _ROOM_SHARE = 32 << 20, 0.03
 _MESSAGES_AT_ONCE = 8
-_ENDED = "ended"  # a topic
+_ENDED = "ended"  # This is the topic of the `Ended` message.
 
 Deliver = Callable[[Task, list[Codings]], Awaitable[None]]
 
 
 class StreamUpload:
-    """One rank's part of one attempt. A keyframe calls `load`, and is then coded from the base. A
-    delta runs `code` and `deliver` side by side."""
+    """Runs one rank's part of one attempt. For a keyframe, call `load` and then code from the base.
+    For a delta, run `code` and `deliver` concurrently."""
 
     def __init__(
         self, tensors: Tensors, base: Base, tasks: list[Task], group: Group, pool: Executor
@@ -48,11 +50,12 @@ class StreamUpload:
         assert isinstance(tensors.weights, Intake)
         self._tensors, self._intake = tensors, tensors.weights
         self._base, self._tasks, self._group, self._pool = base, tasks, group, pool
-        self._places = np.zeros(len(base.extents), np.int64)  # of each row's task in `tasks`
+        # This has the index in `tasks` of each row's task.
+        self._places = np.zeros(len(base.extents), np.int64)
         for place, task in enumerate(tasks):
             for run in task.runs:
                 self._places[slice(*base.extents.chunks.searchsorted(run))] = place
-        self._uncoded = np.bincount(self._places, minlength=len(tasks))  # rows, by task
+        self._uncoded = np.bincount(self._places, minlength=len(tasks))  # rows left in each task
         self._coded = defaultdict[int, list[Codings]](list)
         self._finished = defaultdict[int, asyncio.Event](asyncio.Event)
         self._free_bytes = _ROOM_BYTES + int(_ROOM_SHARE * base.extents.size_bytes)
@@ -64,7 +67,7 @@ class StreamUpload:
         await self._take_all(partial(in_thread, self._pool, self._base.load), threads)
 
     async def code(self, threads: int) -> int:
-        """Return how many bytes of weights lie in elements that changed."""
+        """Codes the stream, and returns the total size of the weights' changed elements."""
         changed_bytes = 0
 
         async def code(rows: Column, source: Places) -> None:
@@ -81,7 +84,8 @@ class StreamUpload:
     async def deliver(
         self, send: Deliver, receive: Callable[[Task, int], Awaitable[list[Codings]]], put: Deliver
     ) -> None:
-        """Every helper's message is read as soon as it comes, since an unread one holds it up."""
+        """Uploads each finished task, or sends it to its packer. Every helper's message is read as
+        soon as it arrives, because unread messages would block that helper."""
         sending = asyncio.Semaphore(_MESSAGES_AT_ONCE)
 
         async def deliver(place: int, task: Task) -> None:
@@ -121,7 +125,7 @@ class StreamUpload:
         self._tensors.release()
 
     def _rows_of(self, block: Block) -> tuple[Column, Places]:
-        """Return the base's rows that a block has, in order, and where the block has each."""
+        """Returns the base's rows that a block covers, in order, and where each is in it."""
         extents = self._base.extents
         offsets_bytes, sizes_bytes, starts_bytes = np.array(block.runs_bytes, np.int64).T
         tensors = list(map(extents.layout.numbers.__getitem__, block.names))
@@ -135,7 +139,7 @@ class StreamUpload:
         return rows, Places([block.bits], starts_bytes[order], extents.sizes_bytes[rows])
 
     def _sort_out(self, rows: Column, coded: Codings) -> None:
-        """Give each task its runs of these rows' codings."""
+        """Distributes these rows' codings among their tasks."""
         chunks, places = self._base.extents.chunks[rows], self._places[rows]
         firsts = np.flatnonzero(np.append(True, (np.diff(chunks) != 1) | (np.diff(places) != 0)))
         counts = np.diff(firsts, append=len(rows))
@@ -148,8 +152,8 @@ class StreamUpload:
 
 
 async def _agree(group: Group, intake: Intake) -> None:
-    """Have rank 0 raise unless every rank's stream was the expected one. It first waits for all of
-    them, so that each rank still has every tensor, in its base or apart."""
+    """Makes rank 0 raise an error unless every rank's stream was as expected. Rank 0 first waits
+    for all the streams to end, so each rank then has every tensor, in its base or kept apart."""
     own = Ended(intake.is_as_expected, intake.pairs.sampled)
     if group.rank != LEADER:
         await group.send(LEADER, messages.encode(own), _ENDED)
