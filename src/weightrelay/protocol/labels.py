@@ -8,9 +8,9 @@ FOLDERS_LABEL = "folders"  # It notes when the published folders got their files
 
 
 def inherited(head_labels: Mapping[str, str]) -> dict[str, str]:
-    """Return the head's labels that the next version must carry on, however that version is made.
+    """Returns the head's labels that the next version must inherit, however that version is made.
 
-    They describe the cluster's past and not the weights. Without them, a half-copied folder would
-    pass after a rollback, or after a version that was published from memory.
+    These labels describe the cluster's past and not the weights. Without them, a half-copied folder
+    would pass the checks after a rollback, or after a version that was published from memory.
     """
     return {key: value for key, value in head_labels.items() if key == FOLDERS_LABEL}

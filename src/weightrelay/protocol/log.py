@@ -304,7 +304,7 @@ def has_decided(state: LogState, entry: Entry) -> bool:
 
 
 def check_cluster(state: LogState, cluster: str) -> None:
-    """Refuses the log of another cluster than the one that the configuration names."""
+    """Refuses a log that belongs to a different cluster than the configuration names."""
     if state.cluster != cluster:
         raise OtherLog(
             f"the log belongs to cluster {state.cluster!r}, but this configuration says"

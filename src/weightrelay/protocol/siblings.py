@@ -12,7 +12,7 @@ from weightrelay.protocol.sources import SERVER, Source, Table, union
 
 
 class Sibling(Enum):
-    """How another relay of the region stands. `relay/link.py` gathers the evidence.
+    """A relay sees each sibling in one of these states. `relay/link.py` gathers the evidence.
 
     UP -> DOWN      It has missed its heartbeats, or can't be reached.
     DOWN -> PARTED  Its notes come through the stores. It is DOWN again when they stop.

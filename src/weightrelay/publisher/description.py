@@ -25,7 +25,7 @@ class Description(NamedTuple):
 
 
 def describe_kinds(kinds: dict[str, Kind], rules: Rules, scales: frozenset[str]) -> Description:
-    """Describe tensors by their names and kinds, and by which are known to be scales."""
+    """Describes tensors, given their names and kinds, and which are known to be scales."""
     distinct: dict[Kind, int] = {}
     numbers = tuple(distinct.setdefault(it, len(distinct)) for it in kinds.values())
     return describe(tuple(kinds), tuple(distinct), numbers, rules, scales, frozenset())

@@ -1,6 +1,6 @@
-"""The part of an adapter's configuration that names its layers, each with its rank and scale.
+"""This module handles the part of a LoRA configuration that gives each layer's rank and scale.
 
-Each rank of a pipeline knows only its own layers, so their configurations are joined into one.
+Each process of a pipeline knows only its own layers, so their configurations are merged into one.
 """
 
 import re
@@ -37,7 +37,8 @@ def encoded(config: dict[str, Any]) -> bytes:
 
 
 def joined(configs: Iterable[bytes]) -> bytes:
-    """Empty if they are alike, or contradict each other. They are then compared as replicas."""
+    """Merges the ranks' configurations. It returns b"" if they are equal or contradict each other,
+    and they are then compared like any replicated tensor."""
     if len(distinct := set(filter(None, configs))) < 2:
         return b""
     whole, targets = dict[str, Any](), dict[str, Target]()
@@ -49,13 +50,15 @@ def joined(configs: Iterable[bytes]) -> bytes:
                 return b""
             if any(whole.setdefault(key, it) != it for key, it in rest.items()):
                 return b""
-    except (ValueError, LookupError, TypeError, AttributeError):  # The caller has made its own.
+    except (ValueError, LookupError, TypeError, AttributeError):
+        # The caller has supplied a configuration of its own.
         return b""
     return encoded(whole | settings_of(targets))
 
 
 def adds_only_others_layers(whole: bytes, own: bytes, held: Container[str]) -> bool:
-    """Ranks that hold the same layer must agree on whether it has LoRA."""
+    """Says whether `whole` adds only layers that this rank doesn't hold. Ranks that hold the same
+    layer must agree on whether it has LoRA."""
     theirs, ours = (_targets_in(msgspec.json.decode(it)) for it in (whole, own))
     return not any(it in held or f"{it}.weight" in held for it in theirs.keys() - ours.keys())
 
@@ -73,6 +76,7 @@ def _targets_in(config: dict[str, Any]) -> dict[str, Target]:
 
 
 def _usual_and_others(values: dict[str, Any]) -> tuple[Any, dict[str, Any]]:
-    """A tie goes by the names, so that it doesn't matter how the layers are spread over ranks."""
+    """Returns the most common value, and patterns for the rest. Names break ties, so the result
+    doesn't depend on how the layers are divided among the ranks."""
     [(usual, _)] = Counter(values[name] for name in sorted(values)).most_common(1)
     return usual, {re.escape(name): it for name, it in values.items() if it != usual}

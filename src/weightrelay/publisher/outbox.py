@@ -14,8 +14,9 @@ from weightrelay.publisher.codings import Codings
 from weightrelay.runtime.waiting import Notifier
 
 _ROOM_BYTES, _ROOM_SHARE = 32 << 20, 0.03
-# A job reserves this share of its raw size at first, and later what the last few jobs needed. If a
-# delta's jobs reserved as much as a keyframe's, fewer jobs would fit than there are threads.
+# These are the starting estimates of the memory that a job needs, as a share of its raw size. The
+# estimate then follows the last few jobs. If a delta's jobs reserved as much as a keyframe's, fewer
+# jobs would fit than there are threads.
 _KEYFRAME_COST, _DELTA_COST = 1.5, 0.1
 _COST_FADE = 0.9
 _COPIES = 2  # A coded chunk is briefly in memory twice.

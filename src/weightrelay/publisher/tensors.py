@@ -200,7 +200,7 @@ class Lazy(ABC):
         """Fetches a box, from any thread. The caller may still have to cast it to `dtype`."""
 
     def sums(self, elements: range) -> Column:
-        """Return the checksums of `codec.cells` for these elements, without fetching them."""
+        """Returns the checksums of `codec.cells` for these elements, without fetching them."""
         raise NotImplementedError
 
 

@@ -11,7 +11,7 @@ from weightrelay.protocol.manifest import Manifest
 
 @dataclass(frozen=True, slots=True)
 class Version:
-    """The outcome of one call of `publish`.
+    """Describes the outcome of one call of `publish`.
 
     After a resume, a call commits its weights several times. `number` is then that of the last
     repeat, `size_bytes` covers all of them, and `keyframe` and `changed` describe the first.
@@ -49,7 +49,7 @@ class Version:
         )
 
     def followed_by(self, repeat: "Version") -> Self:
-        """Return the outcome of a call that has gone on to commit the same weights again."""
+        """Returns the outcome of a call that has gone on to commit the same weights again."""
         return replace(
             self,
             number=repeat.number,

@@ -86,7 +86,7 @@ class Reader:
         return self._high_water.seen
 
     async def read(self) -> LogState:
-        """Reads the log, and saves the state in this store's mark unless the disk fails."""
+        """Reads the log, and saves the state in this store's mark on disk if it can."""
         state = await self._read()
         await self._high_water.save()
         return state

@@ -1,1 +1,1 @@
-"""Block-scaled FP8, made as a version is published. See docs/fp8.md."""
+"""This package quantises weights to block-scaled FP8 as they are published. See docs/fp8.md."""

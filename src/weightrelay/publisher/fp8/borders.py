@@ -1,8 +1,9 @@
-"""Blocks that lie across ranks. No I/O.
+"""This module finds the scales of FP8 blocks that span two or more ranks. It does no I/O.
 
-A block's scale follows from its greatest magnitude, and a shard may end in the middle of a row of
-blocks. So each rank tells rank 0 the maxima of its own part of those blocks, and is told the maxima
-of the whole blocks. A maximum is exact, so the bits are the same however the trainer is sharded.
+A block's scale depends on its largest magnitude, and a shard may end in the middle of a row of
+blocks. So each rank sends rank 0 the maxima of its own parts of those blocks, and gets back the
+maxima of the whole blocks. A maximum is exact, so the bits are the same however the trainer is
+sharded.
 """
 
 from collections.abc import Iterator, Sequence
@@ -21,7 +22,7 @@ def blocks_in(size: int) -> int:
 
 
 def borders_of(holdings: Sequence[Holding]) -> Iterator[tuple[Holding, int]]:
-    """Each row of blocks that a rank has only a part of, in the order of the ranks' messages."""
+    """Yields each row of blocks that a rank holds only partly, in the order of its messages."""
     for it in holdings:
         if it.rows and it.dtype == FP8.name and it.rows[0] < it.rows[1]:
             cuts = {row // BLOCK for row in it.rows if row % BLOCK and row < it.shape[0]}
@@ -33,7 +34,7 @@ def joined(runs: Sequence[range]) -> Column:
 
 
 class Borders:
-    """Rank 0's numbering of those blocks, for as long as the sharding lasts."""
+    """Numbers the blocks that span ranks, on rank 0, until the sharding changes."""
 
     def __init__(self, holdings: Sequence[Sequence[Holding]]) -> None:
         self._holdings = holdings
@@ -51,7 +52,7 @@ class Borders:
         return [joined([numbers(*it) for it in borders_of(held)]) for held in self._holdings]
 
     def combine(self, maxima: Sequence[bytes]) -> list[bytes]:
-        """Takes and returns each rank's."""
+        """Takes each rank's partial maxima, and returns the whole blocks' maxima for each rank."""
         whole = np.zeros(max(it.max(initial=0) for it in self._numbers) + 1, np.float32)
         for numbers, own in zip(self._numbers, maxima, strict=True):
             whole[numbers] = np.maximum(whole[numbers], np.frombuffer(own, np.float32))

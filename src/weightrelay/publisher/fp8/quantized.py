@@ -1,8 +1,9 @@
-"""A rank's tensors as FP8 and scales, without a copy of them.
+"""This module presents a rank's tensors as FP8 weights and scales, without a full copy.
 
-A first pass finds every block's scale. Scales are tensors of their own, which are coded long before
-or after their weights, and a block may lie across chunks and ranks. After that pass, any run of
-weights can be quantised by itself, just before it is coded. See journal/fp8-quantizing.md.
+A first pass finds every block's scale. It is needed because scales are separate tensors, which are
+coded long before or after their weights, and because a block may span chunks and ranks. After that
+pass, any run of weights can be quantised by itself, just before it is coded. See
+journal/fp8-quantizing.md.
 """
 
 from collections.abc import Callable, Iterator
@@ -34,31 +35,32 @@ from weightrelay.runtime.tasks import map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.layout import CHUNK_BYTES, Column
 
-# What has to be copied is used while it is still in the cache.
+# Bytes that must be copied go in smaller batches, so that they are used from the CPU's cache.
 _COPIED_BYTES, _IN_PLACE_BYTES = 8 << 20, 32 << 20
-# The ways to read a tensor. A matrix on a device has a way of its own, which is its number.
+# These are two of the ways to read a tensor. The way of a matrix on a device is its own number.
 _UNQUANTIZED, _ON_HOST = -2, -1
 
 _OnDevice = Callable[[range, Floats, memoryview | None], bool]
 
 
 class _Plan:
-    """What follows from names and shapes. Each column has a row for each of the given tensors."""
+    """Holds what follows from the names and shapes. Each array has a row for each given tensor."""
 
     def __init__(self, given: tuple[Holding, ...], scheme: Scheme) -> None:
         if given:
-            layout_of([given])  # It words the refusals.
+            layout_of([given])  # This raises a clear error if the holdings are invalid.
         held = extents_of(given)
         self.layout = layout = held.layout
         chosen = choose(layout.tensors, scheme)
         self.holdings: list[Holding] = []
         self.chosen, self.block_count = chosen, 0
-        # The bytes that are read for each byte that is published.
+        # This is the number of bytes that are read for each byte that is published.
         self.ratios = np.ones(len(given), np.int64)
-        # Of the blocks that this rank has any part of: the first one's number and its top row.
+        # Among a tensor's blocks that this rank has any part of, these are the first block's number
+        # and its top row.
         self.first_blocks, self.top_rows, self.columns = np.zeros((3, len(given)), np.int64)
-        # All of a rank's scales are in one array. This is where that starts, as each tensor of
-        # scales counts its bytes.
+        # All of a rank's scales are in one array. For each tensor of scales, this is the byte
+        # offset in the tensor that corresponds to the start of that array.
         self.scales: dict[str, int] = {}
         for holding in given:
             self.holdings += self._add(holding) if holding.name in chosen else [holding]
@@ -69,7 +71,7 @@ class _Plan:
         self.needs_fp32 = np.array([it.dtype.name in ("F16", "F64") for it in layout.tensors])
 
     def blocks_of(self, name: str, start: int, stop: int) -> range:
-        """The numbers of those in some rows of blocks."""
+        """Returns the numbers of a matrix's blocks in the rows of blocks from `start` to `stop`."""
         number = self.layout.numbers[name]
         across = blocks_in(self.columns.item(number))
         origin = self.first_blocks.item(number) - self.top_rows.item(number) // BLOCK * across
@@ -84,7 +86,8 @@ class _Plan:
         )
 
     def _add(self, matrix: Holding) -> list[Holding]:
-        """A row of scales is published by the rank that holds the top row of its blocks."""
+        """Adds a matrix, and returns the holdings of its FP8 weights and scales. A row of scales is
+        published by the rank that holds the top row of its blocks."""
         name, number, (start, stop) = matrix.name, self.layout.numbers[matrix.name], matrix.span
         self.ratios[number] = self.layout.tensors[number].dtype.bits // FP8.bits
         self.first_blocks[number], self.top_rows[number] = self.block_count, start - start % BLOCK
@@ -103,7 +106,8 @@ _plan = lru_cache(maxsize=2)(_Plan)  # Each step has the same tensors.
 
 
 class Quantized(Tensors):
-    """It can be read after `measure`, and after `settle` too if that returned anything."""
+    """Quantises tensors as they are read. Call `measure` first, and then `settle` if `measure`
+    returned any maxima."""
 
     def __init__(self, source: Tensors, scheme: Scheme) -> None:
         self._source, self._plan = source, _plan(tuple(source.holdings), scheme)
@@ -117,7 +121,7 @@ class Quantized(Tensors):
         super().__init__(self._plan.holdings, is_in_place=False)
 
     async def measure(self, pool: Executor | None, threads: int) -> bytes:
-        """Returns the maxima of this rank's part of the blocks that lie across ranks."""
+        """Computes the scales, and returns this rank's maxima for blocks that span ranks."""
         extents = self._plan.measured
         batches = (extents[rows] for rows in self._batches(extents))
         await map_bounded(batches, partial(in_thread, pool, self._measure), width=2 * threads)
@@ -134,7 +138,7 @@ class Quantized(Tensors):
         return self._maxima[self._plan.borders].tobytes()
 
     def settle(self, border_maxima: bytes) -> None:
-        """Takes those of the whole blocks."""
+        """Sets the scales of the blocks that span ranks, from the whole blocks' maxima."""
         self._scales[self._plan.borders] = self._scales_of(np.frombuffer(border_maxima, "f4"))
 
     def locate(self, names: list[str]) -> tuple[list[Buffer | None], Column]:
@@ -162,7 +166,7 @@ class Quantized(Tensors):
         return sources.batches(_IN_PLACE_BYTES if self._source.is_in_place else _COPIED_BYTES)
 
     def _sources_of(self, extents: Extents) -> Extents:
-        """The same elements in the given tensors, where they take more chunks."""
+        """Returns the same elements' extents in the given tensors, where they take more chunks."""
         layout = self._plan.layout
         tensors = np.array([layout.numbers[it] for it in extents.names_of(extents.tensors)], int)
         ratios = self._plan.ratios[tensors]
@@ -192,7 +196,8 @@ class Quantized(Tensors):
                 blocks.quantize(*self._runs(part), self._scales, into)
 
     def _by_way(self, sources: Extents) -> Iterator[tuple[slice, int]]:
-        """Rows that one call can take. For a device, those are consecutive bytes of one matrix."""
+        """Yields runs of rows that one call can handle. On a device, such a run is consecutive
+        bytes of one matrix."""
         ways, starts = self._ways[sources.tensors], sources.tensor_offsets_bytes
         skips = (np.diff(starts) != sources.sizes_bytes[:-1]) & (ways[1:] >= 0)
         cuts = 1 + np.flatnonzero(skips | (np.diff(ways) != 0))
@@ -200,7 +205,8 @@ class Quantized(Tensors):
             yield slice(start, stop), ways.item(start)
 
     def _on_device(self, sources: Extents, out: memoryview | None) -> bool:
-        """False if the device is too full, which leaves the work to the host."""
+        """Measures or quantises on the device. Returns False if the device has too little memory,
+        and the host must do the work."""
         plan, number = self._plan, sources.tensors.item(0)
         ratio, strip = plan.ratios.item(number), BLOCK * plan.columns.item(number)
         first = sources.tensor_offsets_bytes.item(0) // ratio
@@ -241,7 +247,7 @@ def _on_devices(source: Tensors, plan: _Plan) -> dict[int, _OnDevice]:
 
 
 def _as_fp32(sources: Extents, places: Places) -> Places:
-    """The kernel reads only the two dtypes that large models are trained in."""
+    """Converts the sources to FP32, because the kernel reads only BF16 and FP32."""
     copies = []
     for tensor, start, size, number in np.column_stack([sources.tensors, *places[1:]]).tolist():
         bits = np.frombuffer(places.buffers[number], np.uint8, size, start)

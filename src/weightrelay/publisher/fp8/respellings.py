@@ -1,4 +1,4 @@
-"""The names under which vLLM's models look for a layer among those that are not quantised."""
+"""This module lists the other names under which vLLM's models look up an unquantised layer."""
 
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -6,10 +6,11 @@ from typing import Any
 
 from weightrelay.errors import BadWeights
 
-_Step = tuple[str, str | Callable[[re.Match[str]], str]]  # A name may take several, in order.
+# A step is a regular expression and its replacement. A name may go through several, in order.
+_Step = tuple[str, str | Callable[[re.Match[str]], str]]
 
 _OF_ANY_MODEL: list[_Step] = [
-    (r"\.q_proj$", ".qkv_proj"),  # StableLM, and any other that doesn't say what it joins
+    (r"\.q_proj$", ".qkv_proj"),  # StableLM, and any model that doesn't list its fused layers
     (r"\.gate_proj$", ".gate_up_proj"),  # GLM-4V's tower
     (r"\.attn\.q$", ".attn.qkv"),  # Qwen2.5-Omni's tower
     (r"vision_tower\.encoder\.", "vision_tower.vision_model.encoder."),  # Gemma 3, LLaVA
@@ -28,7 +29,8 @@ def with_respellings(layers: Iterable[str], config: Mapping[str, Any]) -> list[s
 def check_are_told_apart(
     kept: Sequence[str], quantised: Sequence[str], config: Mapping[str, Any], form: str
 ) -> None:
-    """Zamba 2 and MiniCPM3 give several layers one name."""
+    """Raises BadWeights if vLLM gives a quantised layer and an unquantised layer the same name, as
+    it does in Zamba 2 and MiniCPM3."""
     if not _own_steps(config):
         return
     listed = set(with_respellings(kept, config))
@@ -42,7 +44,8 @@ def check_are_told_apart(
 
 
 def _own_steps(config: Mapping[str, Any]) -> list[_Step]:
-    """SGLang takes a listed name for any part of a layer's, so only their own model gets these."""
+    """Returns the steps that apply only to this type of model. SGLang matches a listed name against
+    any part of a layer's name, so these could match the wrong layers in other models."""
     match config.get("model_type"):
         case "falcon_h1":
             count = config.get("num_hidden_layers", 32)

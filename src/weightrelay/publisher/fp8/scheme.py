@@ -1,8 +1,8 @@
-"""Which tensors are quantised, and the config.json that tells an engine so. No I/O.
+"""This module chooses the tensors to quantise, and writes that into config.json. It does no I/O.
 
-An engine takes every linear layer for FP8 unless the configuration lists it, and never an embedding
-or a router. Nothing but its name says which of these a matrix is. So only well-known projections
-are quantised, and every other matrix is listed.
+An engine treats every linear layer as FP8 unless the configuration lists it, and never treats an
+embedding or a router as FP8. Only a matrix's name shows which of these it is. So only well-known
+projections are quantised, and every other matrix is listed.
 """
 
 import json
@@ -24,16 +24,17 @@ from weightrelay.weights.layout import Layout, Tensor
 FP8 = DTYPES["F8_E4M3"]
 FP8_BLOCK = "fp8_block"
 # This form's scales are powers of two. DeepGEMM on Blackwell needs those, and would round other
-# weights a second time. It is not the default because the layout of DeepSeek-V3's and Qwen3's
-# releases is what every engine reads. See journal/fp8-powers-of-two.md.
+# weights a second time. It is not the default because every engine reads the form that DeepSeek-V3
+# and Qwen3 were released in. See journal/fp8-powers-of-two.md.
 FP8_BLOCK_UE8M0 = "fp8_block_ue8m0"
 SCALE_SUFFIX = "_scale_inv"
 
-Quantize = str | Mapping[str, str | None] | None  # as `publish` takes it
-Scheme = tuple[tuple[str, str | None], ...]  # patterns of names, each with its form or None
+Quantize = str | Mapping[str, str | None] | None  # This is the type of `publish`'s argument.
+# A scheme lists patterns of names, each with its form or None.
+Scheme = tuple[tuple[str, str | None], ...]
 
-# Engines join the matrices of each line into one, so either all of them are FP8 or none. The blocks
-# must stay whole in the joined matrix, so only the last of a line may end in a short one.
+# Engines fuse the matrices of each line into one, so either all of them are FP8 or none is. Blocks
+# must stay whole in the fused matrix, so only a line's last matrix may end in a short block.
 _JOINED = (
     ("q_proj", "k_proj", "qkv_proj", "query_key_value", "v_proj"),
     ("wq", "wk", "wqkv", "wv"),
@@ -46,10 +47,10 @@ _JOINED = (
 )
 _LAST_OF = {name: line[-1] for line in _JOINED for name in line}
 _PROJECTION = re.compile(rf"((?:.*\.)?[0-9]+\.(?:.*\.)?)({'|'.join(_LAST_OF)})\.weight")
-_EXPERTS = re.compile(r".*\.experts(?=\.)")  # An engine joins all of a layer's.
-_MIXTURE = re.compile(r"(.*\.[0-9]+\.)\w*moe(?=\.)")  # It may hold stacks of them itself.
+_EXPERTS = re.compile(r".*\.experts(?=\.)")  # An engine fuses all of a layer's experts.
+_MIXTURE = re.compile(r"(.*\.[0-9]+\.)\w*moe(?=\.)")  # This module may itself hold stacked experts.
 _TOWER = re.compile(r"vis(ual|ion)|image|audio|speech|projector|connector|resampler|(^|\.)vpm\.")
-# SGLang looks these up only by their parts' names, even if the checkpoint has them joined.
+# SGLang looks these up only by their parts' names, even if the checkpoint has them fused.
 _PARTS_OF = {
     **dict.fromkeys(("qkv", "qkv_proj"), ("q_proj", "k_proj", "v_proj")),
     "gate_up_proj": ("gate_proj", "up_proj"),
@@ -57,7 +58,7 @@ _PARTS_OF = {
 
 
 def scheme_of(quantize: Quantize) -> Scheme:
-    """Check the `quantize` argument, and return its rules, or none if nothing is quantised."""
+    """Checks the `quantize` argument, and returns its rules, or none if nothing is quantised."""
     rules = quantize if isinstance(quantize, Mapping) else {"*": quantize}
     for form in rules.values():
         if form not in (FP8_BLOCK, FP8_BLOCK_UE8M0, None):
@@ -73,17 +74,18 @@ def scheme_of(quantize: Quantize) -> Scheme:
 
 
 def form_of(scheme: Scheme) -> str:
-    """Return the one form that all of a scheme's quantised matrices take."""
+    """Returns the one form that all of a scheme's quantised matrices take."""
     return next((form for _, form in scheme if form), FP8_BLOCK)
 
 
 def choose(tensors: Sequence[Tensor], scheme: Scheme) -> set[str]:
-    """The names of those to quantise."""
+    """Returns the names of the tensors to quantise."""
     groups, kept = dict[str, str](), set[str]()
     for tensor in tensors:
         name = tensor.name
         is_packed = tensor.dtype.bits <= 8 or "weight" in name.rpartition(".")[2]
-        is_weight = len(tensor.shape) > 1 and not name.endswith(".bias")  # as old masks are named
+        # Old models call their attention masks `.bias`.
+        is_weight = len(tensor.shape) > 1 and not name.endswith(".bias")
         if (is_weight and is_packed and is_quantised(tensor)) or name.endswith(SCALE_SUFFIX):
             raise BadWeights(
                 f"{name!r} shows that these weights are quantised already: leave out quantize"
@@ -110,7 +112,8 @@ def choose(tensors: Sequence[Tensor], scheme: Scheme) -> set[str]:
 
 @lru_cache(maxsize=1)  # Each step has the same layout.
 def check_patterns(scheme: Scheme, layout: Layout) -> None:
-    """Against all ranks' tensors. A misspelt pattern would quantise what it was to keep."""
+    """Raises BadWeights if a pattern matches no tensor of any rank. A misspelt pattern would
+    quantise the tensors that it was meant to leave alone."""
     names = [it.name for it in layout.tensors if not it.name.endswith(SCALE_SUFFIX)]
     for pattern, _ in scheme:
         if not any(fnmatchcase(name, pattern) for name in names):
@@ -123,7 +126,7 @@ def check_patterns(scheme: Scheme, layout: Layout) -> None:
 def with_quantization(
     files: dict[str, bytes], layout: Layout, scheme: Scheme = ()
 ) -> dict[str, bytes]:
-    """Return the model's files with a config.json that describes the quantised weights."""
+    """Returns the model's files with a config.json that describes the quantised weights."""
     form = form_of(scheme)
     layers = _unquantized_layers(layout, form)
     files = {name: data for name, data in files.items() if name not in QUANTIZATION_FILES}
@@ -158,7 +161,8 @@ def has_scales(layout: Layout) -> bool:
 
 
 def _group_of(tensor: Tensor) -> tuple[str, bool] | None:
-    """What an engine joins a projection into, and whether its blocks would stay whole there."""
+    """Returns the group that an engine fuses a projection into, and whether the projection's blocks
+    would stay whole there. Returns None for any other tensor."""
     name, shape = tensor.name, tensor.shape
     match = _PROJECTION.fullmatch(name) if name.endswith(".weight") and len(shape) == 2 else None
     if not match or 0 in shape or _TOWER.search(name) or is_adapter(name):
@@ -169,7 +173,8 @@ def _group_of(tensor: Tensor) -> tuple[str, bool] | None:
 
 @lru_cache(maxsize=1)  # Each step has the same layout.
 def _unquantized_layers(layout: Layout, form: str) -> list[str]:
-    """Raises BadWeights unless the ranks' choices add up to what one rank would have chosen."""
+    """Returns the layers that config.json must list as unquantised. Raises BadWeights unless the
+    ranks' choices add up to what one rank would have chosen."""
     matrices = [it for it in layout.tensors if len(it.shape) > 1 and not is_adapter(it.name)]
     plain = [it for it in matrices if it.dtype != FP8 and not it.name.endswith(SCALE_SUFFIX)]
     groups = {found[0]: it.name for it in matrices if it.dtype == FP8 and (found := _group_of(it))}
@@ -186,24 +191,25 @@ def _unquantized_layers(layout: Layout, form: str) -> list[str]:
                 " doesn't quantise: keep both with a pattern, as in quantize={'*.self_attn.*':"
                 f" None, '*': {form!r}}}"
             )
-    # A head that is tied has no tensor, and would be taken for FP8.
+    # A tied head has no tensor of its own, and would be treated as FP8 unless it was listed.
     return sorted({"lm_head"}.union(*map(_layer_names, plain)))
 
 
 def _layer_names(tensor: Tensor) -> list[str]:
-    """Some engines take a listed name for a prefix, so a bare parameter's module is not listed."""
+    """Returns the names under which engines look up a tensor's layer. Some engines treat a listed
+    name as a prefix, so the module of a bare parameter is not listed."""
     if holder := _holder_of_experts(tensor):
         own = holder.removesuffix(".experts") + ".experts"
-        # Some models look theirs up under `mlp`, whatever the checkpoint calls it.
+        # Some models look their experts up under `mlp`, whatever the checkpoint calls that module.
         return [own, f"{found[1]}mlp.experts"] if (found := _MIXTURE.match(own)) else [own]
     module, dot, last = tensor.name.removesuffix(".weight").rpartition(".")
     names = [last, *_PARTS_OF.get(last, ())]
     if last in ("o_proj", "out_proj") and _TOWER.search(module):
-        names.append("proj")  # as SGLang calls it in every tower
+        names.append("proj")  # SGLang uses this name in every tower.
     return [module + dot + it for it in names]
 
 
 def _holder_of_experts(tensor: Tensor) -> str | None:
-    """The module that has all of a layer's experts, if this is a part of them."""
+    """Returns the module that has all of a layer's experts, if this tensor is part of them."""
     found = _EXPERTS.match(tensor.name) or (len(tensor.shape) > 2 and _MIXTURE.match(tensor.name))
     return found[0] if found else None

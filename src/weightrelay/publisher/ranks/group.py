@@ -158,7 +158,8 @@ class Group:
         await self.take_part(come())
 
     async def take_part(self, work: Awaitable[None]) -> None:
-        """Runs `work` until it or a watched rank ends a call that publishes nothing."""
+        """Runs `work` in a call that publishes nothing. It returns when the work is done, or when
+        the call has ended on a watched rank."""
         try:
             await first_of(self._watched_ending(), work)
         except Uncertain as error:  # Nothing has been sent to a store.

@@ -1,1 +1,1 @@
-"""Torch's modules and tensors, as trainers have them. Imported only if torch already is."""
+"""This package reads torch's modules and tensors. It is imported only if torch already is."""

@@ -1,7 +1,7 @@
-"""The adapter's tensors, as `weights.adapter` describes them.
+"""This module makes a LoRA adapter's tensors, as `weights.adapter` describes them.
 
-Its configuration is made from the layers, and names each in full. So it says nothing of how the
-adapter was begun or trained, which PEFT would do again as it loads one.
+The adapter's configuration is derived from the layers, and names each layer in full. So it omits
+how the adapter was initialized or trained, which PEFT would repeat when it loads the adapter.
 """
 
 from typing import Any
@@ -15,7 +15,8 @@ from weightrelay.weights.adapter import CONFIG_TENSOR, PARAMETERS_DTYPE, PREFIX
 
 
 def tensors_of(adapted: dict[str, list[Adapted]]) -> dict[str, Any]:
-    """Takes each layer's wrappers, from the outermost in. Experts have one for each parameter."""
+    """Returns the adapter's tensors, given each layer's wrappers from the outermost inwards. A
+    layer of experts has one wrapper for each parameter."""
     every = [it for nested in adapted.values() for it in nested]
     if not every:
         return {}
@@ -63,5 +64,5 @@ def _config(every: list[Adapted]) -> dict[str, Any]:
 
 def _target(each: Adapted) -> Target:
     rank = sum(map(each.layer.r.get, each.adapters))
-    # PEFT divides by the rank again, and engines compute with far fewer digits than these.
+    # PEFT divides by the rank again, and engines compute with far fewer than 14 digits.
     return Target(rank, float(f"{_scale(each) * rank:.14g}"), each.is_on_parameter)

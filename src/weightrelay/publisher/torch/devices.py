@@ -1,4 +1,4 @@
-"""One torch tensor: a view if it is in this process's memory, and otherwise copies of its parts."""
+"""This module reads a torch tensor in place if it is in host memory, or else copies its parts."""
 
 import contextlib
 from collections.abc import Callable, Iterable, Iterator
@@ -25,17 +25,17 @@ _ARRAY_NAMES = {
     for dtype in DTYPES.values()
     if (name := dtype.array_name) and hasattr(torch, name)
 }
-# If each tensor kept a shape of its own, the garbage collector would go through the trainer's heap.
+# Shapes are shared. A new tuple for each tensor would trigger collections of the trainer's heap.
 _as_tuple = lru_cache(maxsize=1024)(tuple)
 
 
 class Computed(Lazy):
-    """Torch makes each part, wherever the tensor is."""
+    """Reads a tensor through torch, which makes each part on the tensor's own device."""
 
     def __init__(self, name: str, tensor: Any) -> None:
         self.shape, self.array_name = tuple(tensor.shape), _array_name(tensor)
         self._name = name
-        # Torch can do next to nothing with pairs of FP4.
+        # Torch supports almost no operations on pairs of FP4.
         self._tensor = tensor.view(torch.uint8) if self.array_name == FP4_PAIRS else tensor
         self.has_sums = type(self) is Computed and type(tensor) in PLAIN and tensor.is_contiguous()
 
@@ -50,13 +50,14 @@ class Computed(Lazy):
     def fetch(self, box: Box, dtype: DType) -> npt.NDArray[Any]:
         try:
             part = self.part(box)
-            # Cast where it is, so that half as much crosses the bus. That takes memory, which a
-            # trainer may not have left, and then the caller casts it.
+            # Cast on the device, so that half as many bytes cross the bus. If the trainer has left
+            # no memory for that, the caller casts on the host.
             with contextlib.suppress(torch.OutOfMemoryError):
                 part = part.to(getattr(torch, carrier_of(dtype).name))
             host = torch.empty(part.shape, dtype=part.dtype, device="cpu")
             host.copy_(part)
-        except RuntimeError as error:  # such as no memory there to put a view in order
+        except RuntimeError as error:
+            # For example, the device has no memory to make a view contiguous.
             raise BadWeights(f"can't copy {self._name!r} from its device: {error}") from error
         return _as_array(self._name, host)
 
@@ -69,7 +70,8 @@ def check_has_values(name: str, tensor: Any) -> None:
 
 
 def in_memory(value: Any) -> InMemory | None:
-    """Of the usual tensor, which passes every check here, and whose memory is just its values."""
+    """Describes a plain, contiguous CPU tensor, and returns None for anything else. Such a tensor
+    passes every check in this module, and its memory holds exactly its values."""
     if type(value) not in PLAIN or not value.is_cpu or value.layout is not torch.strided:
         return None
     if value.is_nested or value.is_conj() or value.is_neg() or value._is_zerotensor():
@@ -79,7 +81,7 @@ def in_memory(value: Any) -> InMemory | None:
     try:
         storage, address, size_bytes = value.untyped_storage(), value.data_ptr(), value.nbytes
         is_held = address + size_bytes <= storage.data_ptr() + storage.nbytes()
-    except RuntimeError:  # It has no storage.
+    except RuntimeError:  # The tensor has no storage.
         return None
     if not (address and is_held):
         return None
@@ -96,7 +98,8 @@ def readable(name: str, tensor: Any) -> npt.NDArray[Any] | Lazy:
 
 
 def check_has_memory(name: str, tensor: Any) -> None:
-    """Offloading frees a tensor's storage and leaves its shape. Torch would read it regardless."""
+    """Raises BadWeights if a tensor's storage has been freed. Offloading frees the storage and
+    keeps the shape, and torch would read the freed memory regardless."""
     if tensor.layout != torch.strided or tensor.is_nested or not tensor.numel():
         return
     try:
@@ -108,23 +111,25 @@ def check_has_memory(name: str, tensor: Any) -> None:
 
 
 def reach_of(tensor: Any) -> int:
-    """How many elements lie between its first and its last in memory."""
+    """Returns the distance in memory, in elements, from a tensor's first element to its last."""
     steps = zip(tensor.shape, tensor.stride(), strict=True)
     return int(sum((size - 1) * step for size, step in steps))
 
 
 def wait_for_devices(tensors: Iterable[Any]) -> None:
-    """The coding threads copy on the default stream, which may not wait for the trainer's.
+    """Waits for the devices to finish their queued work, before the tensors are read.
 
-    A tensor in host memory may be the target of a copy that a device has yet to make, and nothing
-    in it says so. So this waits for every device on which the process has held memory. It leaves
-    the others alone, since waiting for one would make a context there.
+    The coding threads copy on the default stream, which may not wait for the trainer's streams. A
+    tensor in host memory may also be the target of a copy that a device has yet to make, and
+    nothing in the tensor says so. So this waits for every device on which the process has held
+    memory. It skips the other devices, since waiting for a device would create a context on it.
     """
     if (accelerator := _accelerator_in_use()) is None:
         return
     used = {it.device.index or 0 for it in tensors if it.device.type == accelerator.type}
     used.add(torch.accelerator.current_device_index())
-    # `torch.accelerator` has this function only from torch 2.9. A backend without it can't tell.
+    # `torch.accelerator` has this function only from torch 2.9. If a backend lacks it too, every
+    # device counts as used.
     reserved = getattr(torch.get_device_module(accelerator), "max_memory_reserved", lambda _: True)
     for index in range(torch.accelerator.device_count()):
         if index in used or reserved(index):
@@ -146,14 +151,15 @@ def _accelerator_in_use() -> Any:
 
 @contextlib.contextmanager
 def outside_autograd() -> Iterator[None]:
-    """Never in inference mode, even if the caller is. There a DTensor parameter can't be detached,
-    and what FSDP1 sets up for its first gather can't be trained with."""
+    """Turns off both autograd and inference mode. In inference mode a DTensor parameter can't be
+    detached, and the state that FSDP1 sets up for its first gather can't be used for training."""
     with torch.inference_mode(False), torch.no_grad():
         yield
 
 
 def as_on_this_thread(work: Callable[[], T]) -> Callable[[], T]:
-    """Each thread has its own current device and stream, which collectives go by."""
+    """Wraps `work` to run with this thread's current device and stream, on any thread. Each thread
+    has its own current device and stream, and collectives use them."""
     device = _accelerator()
     module = torch.get_device_module(device) if device else None
     is_in_use = module is not None and getattr(module, "is_initialized", lambda: False)()
@@ -172,7 +178,7 @@ def as_on_this_thread(work: Callable[[], T]) -> Callable[[], T]:
 
 def _as_array(name: str, tensor: Any) -> npt.NDArray[Any]:
     dtype = dtype_of(name, _array_name(tensor))
-    # After `tensor.numpy()`, the trainer could never free that storage again.
+    # Use DLPack, because after `tensor.numpy()` the trainer could never free that storage.
     bits: npt.NDArray[Any] = np.from_dlpack(tensor.view(getattr(torch, f"int{dtype.bits}")))
     return bits.view(numpy_dtype(dtype))
 

@@ -1,9 +1,9 @@
-"""Which module is the policy. A version's tensors and its configuration both go by this rule.
+"""This module finds the policy in what a trainer gave, for a version's tensors and configuration.
 
-A module with no transformers model in it is the policy itself. Otherwise the policy is that model,
-and all else must be a wrapper with no tensors of its own, or have a name that says that rollouts
-don't need it. Any other tensor may take part in the logits, so the trainer has to choose.
-See journal/policy.md.
+A module that contains no transformers model is itself the policy. Otherwise the policy is that
+model. Everything else in the module must then be a wrapper with no tensors of its own, or have a
+name which shows that rollouts don't need it. Any other tensor may affect the logits, so the trainer
+has to choose. See journal/policy.md.
 """
 
 import re
@@ -15,26 +15,28 @@ import torch
 from weightrelay.errors import BadWeights
 from weightrelay.weights.difference import some_of
 
-# What torch.compile, activation checkpointing and FSDP1 call the module that they wrap.
+# torch.compile, activation checkpointing and FSDP1 give these names to the module that they wrap.
 WRAPPED = {"_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"}
 PARALLEL = (torch.nn.parallel.DistributedDataParallel, torch.nn.DataParallel)
-# A value head, a critic, a reward model, a reference model or a teacher. But `value_embeds` and
-# `value_proj` are parts of a policy.
+# This matches a value head, a critic, a reward model, a reference model or a teacher. It doesn't
+# match `value_embeds` or `value_proj`, which are parts of a policy.
 _ROLES = r"(v_?head|vf|values?(_?(head|model|net|network|function|fn))?(?!_[a-z])|critic|rewards?"
 _ROLES += r"|ref|reference|teacher)([._\d]|$)"
 _TRAINERS_OWN = re.compile(rf"(^|[._]){_ROLES}")
-# A model that generates may be the policy, as in `actor_critic`, unless a role leads its name.
+# A model that generates may be the policy, as in `actor_critic`, unless its name begins with a
+# role.
 _ANOTHER_MODEL = re.compile(rf"(^|\.)(_|model_|policy_(?=ref))?{_ROLES}")
 
 
 class Policy(NamedTuple):
-    module: Any  # with the wrappers that hold nothing else, and PEFT's
-    path: str  # of that, within what was given
-    model: Any  # the transformers model in it, or None
+    module: Any  # This includes PEFT's wrappers, and those that hold nothing else.
+    path: str  # the path of `module` within the root
+    model: Any  # the transformers model in `module`, or None
 
 
 def find_policy(root: Any, modules: dict[str, Any] | None = None) -> Policy:
-    """Raises BadWeights if it is unclear. `modules` are all of the root's, if they are at hand."""
+    """Finds the policy, and raises BadWeights if that is ambiguous. `modules` may supply all of the
+    root's modules, to save a walk."""
     modules = modules or dict(root.named_modules(remove_duplicate=False))
     if not (models := _outermost_models(modules)):
         return Policy(root, "", None)
@@ -43,7 +45,8 @@ def find_policy(root: Any, modules: dict[str, Any] | None = None) -> Policy:
         raise _unclear(root, f"it holds the models {some_of(list(models))}")
     path, model = next(iter(candidates.items()))
     rivals = (it for it in models.values() if it.can_generate() and _is_trained(it))
-    if any(it is not model for it in rivals) and not _is_trained(model):  # The names mislead.
+    # The names are misleading.
+    if any(it is not model for it in rivals) and not _is_trained(model):
         raise _unclear(root, f"{path!r} is frozen, and another model in it is trained")
     while path and _only_wraps(modules, path):
         path = path.rpartition(".")[0]
@@ -64,7 +67,7 @@ def _may_be_policy(path: str, model: Any) -> bool:
 
 
 def _apart_from(path: str, name: str) -> str:
-    """The modules that hold the policy too say nothing of a tensor's role."""
+    """Strips the path that `name` shares with the policy, which says nothing about its role."""
     while path and not name.startswith(f"{path}."):
         path = path.rpartition(".")[0]
     return name.removeprefix(path)
@@ -81,7 +84,8 @@ def _is_trained(model: Any) -> bool:
 
 
 def _outermost_models(modules: dict[str, Any]) -> dict[str, Any]:
-    """A multimodal model's towers are parts of it, under whatever other names they are held."""
+    """Returns the transformers models that are not inside another. A multimodal model's towers
+    count as parts of it, even if they are also held under other names."""
     models = {
         path: it for path, it in modules.items() if is_from_transformers(it) and not _is_holder(it)
     }
@@ -90,7 +94,7 @@ def _outermost_models(modules: dict[str, Any]) -> dict[str, Any]:
 
 
 def _is_holder(model: Any) -> bool:
-    """A trainer's wrapper may itself be a PreTrainedModel, made with its policy's configuration."""
+    """Says whether a PreTrainedModel only wraps the policy, and shares its configuration."""
     if type(model.config).__module__.rpartition(".")[0] in map(_package_of, type(model).__mro__):
         return False
     inner = (it for it in model.modules() if it is not model and is_from_transformers(it))
@@ -102,7 +106,7 @@ def _package_of(kind: type) -> str:
 
 
 def _only_wraps(modules: dict[str, Any], path: str) -> bool:
-    """Whether the parent of this module stands for it."""
+    """Says whether this module's parent is only a wrapper around it."""
     parent_path, _, name = path.rpartition(".")
     parent = modules[parent_path]
     is_pefts = any(it.__module__.startswith("peft.") for it in type(parent).__mro__)
@@ -112,7 +116,7 @@ def _only_wraps(modules: dict[str, Any], path: str) -> bool:
 def _tensors_outside(root: Any, policy: Any) -> list[str]:
     inside = set(map(id, [*policy.parameters(), *policy.buffers()]))
     named = [*root.named_parameters(), *root.named_buffers()]
-    # FSDP1's flat parameter is only the storage of others.
+    # FSDP1's flat parameter is only the storage of other parameters.
     return [name for name, it in named if id(it) not in inside and "_flat_param" not in name]
 
 

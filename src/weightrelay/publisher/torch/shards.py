@@ -1,4 +1,4 @@
-"""This rank's part of a DTensor."""
+"""This module finds this rank's part of a DTensor."""
 
 import math
 import sys
@@ -9,7 +9,7 @@ import torch
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.tensors import Rows
 
-_DTENSORS = "torch.distributed.tensor"  # slow to import, and absent from some builds
+_DTENSORS = "torch.distributed.tensor"  # This module is slow to import, and some builds lack it.
 
 
 def is_sharded(value: object) -> bool:
@@ -17,14 +17,15 @@ def is_sharded(value: object) -> bool:
 
 
 def whole(tensor: Any) -> Any:
-    """Return all of a tensor, on the device that has it. For a DTensor this is a collective."""
+    """Returns all of a tensor, on the device that has it. For a DTensor this is a collective."""
     if not is_sharded(tensor := tensor.detach()):
         return tensor
     return _ready_for_collectives(tensor).full_tensor().to(tensor.to_local().device)
 
 
 def check_has_ranks(what: str, needed: int, ranks: int) -> None:
-    """Fewer would publish only their own experts, or wait in a collective for ever."""
+    """Raises BadWeights if the publisher has fewer ranks than hold the tensor. Those ranks would
+    publish only their own experts, or wait in a collective for ever."""
     if needed > ranks:
         raise BadWeights(
             f"{what} is spread over {needed} ranks, and this publisher has {ranks}, so no rank has"
@@ -34,8 +35,8 @@ def check_has_ranks(what: str, needed: int, ranks: int) -> None:
 
 
 def check_cut(name: str, tensor: Any, ranks: int) -> None:
-    """Whether the publisher's ranks can have all of it, and whether this rank's part is as large
-    as its placements say, if that takes no collective."""
+    """Checks that the publisher's ranks can hold all of a DTensor. If that takes no collective, it
+    also checks that this rank's part has the size that the placements imply."""
     mesh = tensor.device_mesh
     cuts = zip(tensor.placements, mesh.shape, strict=True)
     holders = math.prod(parts for placement, parts in cuts if not placement.is_replicate())
@@ -53,7 +54,7 @@ def check_is_by_rows(name: str, value: Any) -> None:
 
 
 def own_part(name: str, tensor: Any) -> Any:
-    """Rows or a whole replica, or None on a rank that is outside the tensor's mesh."""
+    """Returns this rank's `Rows`, or a whole replica, or None if the rank is outside the mesh."""
     mesh = tensor.device_mesh
     if (coordinate := mesh.get_coordinate()) is None:
         return None
@@ -64,7 +65,7 @@ def own_part(name: str, tensor: Any) -> Any:
         return local
     start, count = 0, tensor.shape[0]
     for placement, index, parts in zip(tensor.placements, coordinate, mesh.shape, strict=True):
-        if not placement.is_replicate():  # As torch.chunk cuts: the last are short, or empty.
+        if not placement.is_replicate():  # torch.chunk leaves the last shards short, or empty.
             each = -(-count // parts)
             start, count = start + index * each, max(min(each, count - index * each), 0)
     if not count:  # torch leaves some empty shards with only one dimension.
@@ -78,7 +79,8 @@ def own_part(name: str, tensor: Any) -> Any:
 
 
 def _by_rows(name: str, tensor: Any) -> Any:
-    """Other cuts, such as tensor parallelism makes, are exchanged among the ranks."""
+    """Returns the DTensor sharded by rows. The ranks exchange any other sharding, such as tensor
+    parallelism makes, in a collective."""
     if any(placement.is_partial() for placement in tensor.placements):
         raise BadWeights(f"{name!r} is a partial sum on each rank: redistribute it first")
     if _is_by_rows(tensor):
@@ -89,9 +91,9 @@ def _by_rows(name: str, tensor: Any) -> Any:
 
 
 def _ready_for_collectives(tensor: Any) -> Any:
-    """Return the DTensor on a device for which its process groups have a backend.
+    """Returns the DTensor on a device for which its process groups have a backend.
 
-    FSDP2's CPU offload keeps shards in host memory, though the group may have NCCL alone. Such a
+    FSDP2's CPU offload keeps shards in host memory, though the group may have only NCCL. Such a
     shard is copied to the device of its mesh, as FSDP2 does before each of its own collectives.
     """
     mesh, local = tensor.device_mesh, tensor.to_local()
@@ -116,6 +118,7 @@ def _has_backends(tensor: Any, device_type: str) -> bool:
 
 
 def _is_by_rows(tensor: Any) -> bool:
-    """By type too: in some releases a strided shard is a Shard, and equals one."""
+    """Says whether a DTensor is only replicated or sharded by rows. The exact type is checked,
+    because in some releases a strided shard is a subclass of Shard, and equals a Shard."""
     shard = sys.modules[_DTENSORS].Shard
     return all(it.is_replicate() or (type(it) is shard and it.dim == 0) for it in tensor.placements)

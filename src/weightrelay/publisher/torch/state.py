@@ -1,4 +1,4 @@
-"""A module or a state dict, as the tensors that an engine expects under the names it knows."""
+"""This module turns a torch module or a state dict into the tensors that an engine expects."""
 
 import re
 import sys
@@ -53,29 +53,31 @@ _WRAPPER = re.compile("|".join(WRAPPED))
 
 
 class State(NamedTuple):
-    tensors: Mapping[str, object]  # which can be read without torch
+    tensors: Mapping[str, object]  # These can be read without torch.
     uncast: set[str]
-    statistics: set[str]  # those of batch norms, which differ from rank to rank
+    statistics: set[str]  # the batch norms' statistics, which differ from rank to rank
     elsewhere: tuple[str, ...] = ()  # sharded tensors of which this rank has no part
-    lacking: frozenset[str] = frozenset()  # what the configuration calls for besides
-    has_narrow_sums: bool = False  # of LoRA and a weight of 16 bits
+    # tensors that the configuration calls for, but are absent
+    lacking: frozenset[str] = frozenset()
+    has_narrow_sums: bool = False  # Some LoRA adapter is merged into a weight of 16 bits.
 
 
 class _Usual(NamedTuple):
-    """Those tensors of a state that can be read where they lie."""
+    """Holds those tensors of a state that can be read in place."""
 
     by_id: dict[int, InMemory]
-    tensors: list[Any]  # While these live, nothing else has their ids.
+    tensors: list[Any]  # While these are alive, no other object can have their ids.
 
 
 @outside_autograd()
 def plan_state(
     weights: Any, to_fp16: bool, merge_lora: bool, ranks: int, allows_own_code: bool = False
 ) -> Callable[[], State] | None:
-    """Checks all that this rank can check alone. None if these are not torch's tensors.
+    """Makes the checks that need no other rank, and returns a function that collects the state.
 
-    What it returns may enter collectives. It may run on another thread, and until its last
-    collective it refuses only what every rank refuses, so that it leaves no other rank waiting.
+    The result is None if the weights are not torch's. The returned function may run collectives,
+    and may run on another thread. Until its last collective it raises only errors that every rank
+    raises, so that it leaves no other rank waiting.
     """
     if isinstance(weights, torch.nn.Module):
         return as_on_this_thread(_plan_module(weights, to_fp16, merge_lora, ranks, allows_own_code))
@@ -91,11 +93,12 @@ def plan_state(
 
 @outside_autograd()
 def readable_pair(name: str, value: Any, ranks: int) -> tuple[str, object] | None:
-    """Check and prepare one tensor of a stream, by the same code as a state dict's.
+    """Checks and prepares one tensor of a stream, with the same code as for a state dict.
 
-    The result's value is None if only other ranks have the tensor. Ties are not looked for, since
-    a stream may reuse one buffer for many tensors. No collective is entered either: the ranks meet
-    only before a stream, so one that failed within it would leave the others waiting.
+    The result's value is None if only other ranks have the tensor. Tied weights are not detected,
+    since a stream may reuse one buffer for many tensors. No collective is run either: the ranks
+    meet only before a stream, so a rank that failed within the stream would leave the others
+    waiting.
     """
     if name.endswith("_extra_state"):
         return None
@@ -107,13 +110,13 @@ def readable_pair(name: str, value: Any, ranks: int) -> tuple[str, object] | Non
 
 
 def files_corrector(weights: Any, are_given: bool) -> Callable[[Files], Files] | None:
-    """None unless these weights are a model that has a configuration."""
+    """Returns a function that corrects the model's files, or None if it has no configuration."""
     model = find_policy(weights).model if isinstance(weights, torch.nn.Module) else None
     return None if model is None else corrector_for(model, are_given)
 
 
 def head_names(model: Any) -> list[str]:
-    """What a transformers model's head is published as, and its embedding if the two are tied."""
+    """Returns the published names of a transformers model's head, and of any tied embedding."""
     plain = _unwrapped(model)
     layers = [plain.get_output_embeddings()]
     if getattr(model.config, "tie_word_embeddings", False):
@@ -158,7 +161,7 @@ def _check_none_is_missing(state: Mapping[str, Any]) -> None:
 
 
 def _check_memory(state: Mapping[str, Any], ranks: int) -> _Usual:
-    """Before anything is merged, exchanged or copied."""
+    """Checks that every tensor can be read, before anything is merged, exchanged or copied."""
     usual = _Usual({}, list(state.values()))
     for name, value in zip(state, usual.tensors, strict=True):
         if plain := in_memory(value):
@@ -178,7 +181,7 @@ def _check_memory(state: Mapping[str, Any], ranks: int) -> _Usual:
 def _plan_module(
     root: Any, to_fp16: bool, merge_lora: bool, ranks: int, allows_own_code: bool
 ) -> Callable[[], State]:
-    # Each walk through a mixture of experts takes tenths of a second, so none is made twice.
+    # Each walk over a mixture of experts takes tenths of a second, so no walk is repeated.
     modules = dict(root.named_modules(remove_duplicate=False))
     policy, parameters = find_policy(root, modules), dict(root.named_parameters())
     module = policy.module
@@ -194,7 +197,8 @@ def _plan_module(
         if not allows_own_code:
             check_has_no_own_code(root, policy.model)
     parallel = {_plain(path) for path, it in modules.items() if isinstance(it, PARALLEL)}
-    layers = {_plain(path, parallel): it for path, it in modules.items()}  # the innermost of each
+    # Where wrappers share a plain path, the innermost module wins.
+    layers = {_plain(path, parallel): it for path, it in modules.items()}
     buffers = {_plain(name, parallel) for name, _ in module.named_buffers(remove_duplicate=False)}
 
     def checked_state() -> tuple[dict[str, Any], _Usual]:
@@ -204,7 +208,7 @@ def _plan_module(
 
     def lacking_in(base: dict[str, Any]) -> frozenset[str]:
         lacking = frozenset() if policy.model is None else lacking_parameters(policy.model, base)
-        if ranks == 1:  # Otherwise rank 0 looks whether another has them.
+        if ranks == 1:  # With several ranks, rank 0 checks whether another rank has them.
             check_lacks_nothing([lacking])
         return lacking
 
@@ -224,13 +228,13 @@ def _plan_module(
 
     def gathered() -> State:
         state, usual = checked_state()
-        if not state:  # Under `rank0_only`, rank 0 has it all.
+        if not state:  # With `rank0_only`, rank 0 has the whole state.
             return State({}, set(), set())
         return as_published(_tied_again(state, layers), usual)
 
     _refuse_a_part_of_fsdp1(parameters)
     if any("_fsdp_wrapped_module" in path for path in (policy.path, *modules)):
-        # FSDP1's `state_dict` is itself a collective, so what goes into it is checked first.
+        # FSDP1's `state_dict` is itself a collective, so its inputs are checked first.
         _check_memory(dict(module.named_parameters()) | _persistent_buffers(modules), ranks)
         for layer in filter(_is_fsdp, root.modules()):
             if hasattr(layer, "sharding_strategy") and layer.sharding_strategy.name != "NO_SHARD":
@@ -240,8 +244,8 @@ def _plan_module(
 
 
 def _state_dict(root: Any, policy: Policy) -> dict[str, Any]:
-    """The policy's own, since a wrapper may rename what it holds. But if FSDP has sharded a module
-    around the policy, only that one knows the state of its parameters."""
+    """Returns the policy's own state dict, since a wrapper may rename what it holds. But if FSDP
+    has sharded a module around the policy, only that module can give the parameters' state."""
     holder, below = root, policy.path.split(".") if policy.path else []
     while below and not _is_fsdp(holder):
         holder = holder.get_submodule(below.pop(0))
@@ -263,7 +267,8 @@ def _refuse_a_part_of_fsdp1(parameters: dict[str, Any]) -> None:
 
 
 def _persistent_buffers(modules: dict[str, Any]) -> dict[str, Any]:
-    """Those in the state dict. Short of making that, torch has no public way to tell."""
+    """Returns the buffers that a state dict would include. Torch has no public way to tell which
+    they are, short of making the state dict."""
     return {
         name: buffer
         for path, layer in modules.items()
@@ -281,7 +286,8 @@ def _as_published(
         return state, uncast
     unused = _not_of_the_policy(plain := _unwrapped(model), state)
     state = {name: it for name, it in state.items() if name not in unused}
-    if "transformers.core_model_loading" not in sys.modules:  # Before 5.0, it converted nothing.
+    # Before release 5.0, transformers converted no checkpoint's tensors.
+    if "transformers.core_model_loading" not in sys.modules:
         return state, uncast
     from weightrelay.publisher.torch.checkpoint import as_saved
 
@@ -289,7 +295,7 @@ def _as_published(
 
 
 def _not_of_the_policy(model: Any, state: dict[str, Any]) -> set[str]:
-    """A value head that was added to the model itself, and scales that no longer scale anything."""
+    """Returns the names of a value head inside the model, and of scales that are no longer used."""
     unused = set() if is_quantised(model) else unused_scales(dict(model.named_modules()))
     heads = filter(is_trainers_own, dict(model.named_children()) if model.can_generate() else ())
     prefixes = tuple(f"{name}." for name in heads)
@@ -297,7 +303,8 @@ def _not_of_the_policy(model: Any, state: dict[str, Any]) -> set[str]:
 
 
 def _tied_again(state: dict[str, Any], layers: dict[str, Any]) -> dict[str, Any]:
-    """FSDP1 gathers a copy for each name. Its layers still show which are one tensor."""
+    """Restores tied weights after FSDP1 has gathered a separate copy for each name. The layers
+    still show which names are one tensor."""
     firsts: dict[int, Any] = {}
     tied = {}
     for name, gathered in state.items():
@@ -308,7 +315,8 @@ def _tied_again(state: dict[str, Any], layers: dict[str, Any]) -> dict[str, Any]
 
 
 def _kept_in_fp32(state: dict[str, Any], layers: dict[str, Any], to_fp16: bool) -> set[str]:
-    """As transformers loads them. Its patterns are for names in memory, not the checkpoint's."""
+    """Returns the names that transformers loads in FP32. Its patterns match the names in memory,
+    not the names in the checkpoint."""
     lists = ["_keep_in_fp32_modules_strict", *["_keep_in_fp32_modules"] * to_fp16]
     models = filter(is_from_transformers, layers.values())
     kept = {it for model in models for each in lists for it in getattr(model, each, None) or ()}
@@ -316,7 +324,8 @@ def _kept_in_fp32(state: dict[str, Any], layers: dict[str, Any], to_fp16: bool) 
 
 
 def _refuse_plain_shards(modules: dict[str, Any]) -> None:
-    """Up to transformers 5.15, nothing in a tensor-parallel parameter says that it is a shard."""
+    """Refuses a tensor-parallel model whose shards are plain tensors. Up to transformers 5.15,
+    nothing in such a parameter says that it is a shard."""
     for path, layer in modules.items():
         if is_from_transformers(layer) and (getattr(layer, "_tp_size", None) or 1) > 1:
             parameters = dict(layer.named_parameters(path))
@@ -328,8 +337,11 @@ def _refuse_plain_shards(modules: dict[str, Any]) -> None:
 
 
 def _unwrapped(module: Any) -> Any:
-    """A shallow copy, as it was before it was wrapped or sharded. transformers finds the names of
-    a checkpoint by its modules' classes and paths, and FSDP2 gives a module a class of its own."""
+    """Returns a shallow copy of a module as it was before it was wrapped or sharded.
+
+    transformers derives a checkpoint's names from its modules' classes and paths, and FSDP2 gives
+    each module a new class.
+    """
     children = dict(module.named_children())
     if wrapped := WRAPPED & children.keys():
         return _unwrapped(children[wrapped.pop()])
@@ -351,7 +363,8 @@ def _renamed(state: Mapping[str, Any], parallel: set[str]) -> dict[str, Any]:
 
 
 def _plain(name: str, parallel: set[str] | None = None) -> str:
-    """`parallel` says where the DDP wrappers are, since a layer too may be called "module"."""
+    """Removes the wrappers from a name. `parallel` has the paths of the DDP wrappers, which is
+    needed because an ordinary layer may also be called "module"."""
     if not (parallel or _WRAPPER.search(name)):
         return name
     parts = [part for part in name.split(".") if part not in WRAPPED]
@@ -363,8 +376,11 @@ def _plain(name: str, parallel: set[str] | None = None) -> str:
 
 
 def _untied(state: dict[str, Any], aliases: Container[str] | None = None) -> dict[str, Any]:
-    """Only the first name of each tensor. But a transformers model says which names are aliases,
-    and an engine ties just those: layers that only share memory here need their own tensors."""
+    """Keeps only the first name of each tied tensor.
+
+    A transformers model lists its `aliases`, and an engine ties only those. So if `aliases` is
+    given, other layers that share memory here keep their own tensors.
+    """
     firsts: dict[Hashable, str] = {}
     untied = dict(state)
     for name in sorted(_may_be_tied(state), key=lambda name: name in (aliases or ())):
@@ -375,7 +391,8 @@ def _untied(state: dict[str, Any], aliases: Container[str] | None = None) -> dic
 
 
 def _may_be_tied(state: dict[str, Any]) -> list[str]:
-    """Plain tensors that are one have one address, which is far cheaper to get than an identity."""
+    """Returns the names that may be tied. Tied plain tensors have the same address, which is far
+    cheaper to get than an `_identity`."""
     try:
         if PLAIN.issuperset(map(type, state.values())):
             counts = Counter(addresses := list(map(torch.Tensor.data_ptr, state.values())))
@@ -386,13 +403,14 @@ def _may_be_tied(state: dict[str, Any]) -> list[str]:
 
 
 def _identity(value: Any) -> Hashable | None:
-    """Not the address: empty shards all have the same, and every rank must find the same ties."""
+    """Returns a key that is equal for tied tensors. The address would not do, because all empty
+    shards have the same address, and every rank must find the same ties."""
     if not torch.is_tensor(value) or not value.numel() or value.layout != torch.strided:
         return None
     local = value.to_local() if is_sharded(value) else value
     try:
         storage = local.untyped_storage()
-    except RuntimeError:  # Some backends have none.
+    except RuntimeError:  # Some backends have no storage.
         return id(value)
     signs = local.is_conj(), local.is_neg()
     return storage, local.storage_offset(), local.stride(), value.shape, value.dtype, signs
