@@ -21,7 +21,7 @@ from benchmarks.fleet.profiles import PROFILES, Profile
 from benchmarks.fleet.run import Run
 from benchmarks.fleet.scenarios import SCENARIOS
 from benchmarks.fleet.summary import summary
-from benchmarks.fleet.weights import Replay, Synthetic
+from benchmarks.fleet.weights import Drifting, Replay, Synthetic
 from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces, can_make_namespaces, has_netem
@@ -74,7 +74,7 @@ def main(
     compare.choose(beside := beside or ("all" if story == "steady" else "none"))
     seed = secrets.randbits(32) if seed is None else seed
     cores = plan_cores(profile, sorted(os.sched_getaffinity(0)))
-    source: Replay | Synthetic
+    source: Replay | Synthetic | Drifting
     if replay:
         source = Replay(replay, None)
         profile = profile.resized(source.weights.capacity_bytes)
@@ -86,12 +86,12 @@ def main(
             precision=precision,
             concentrated_every=concentrated_every,
         )
-        source = Synthetic(profile, seed)
+        source = scenario.source(profile, seed)
     profile = _override(
         profile, link_bits_per_s=link_mbit and link_mbit * 1e6, rest_s=rest, versions=versions
     )
     _check_memory(profile)
-    network, shaping = _choose_network(profile)
+    network, shaping = _choose_network(profile, scenario.network)
     print(f"{name}, seed {seed}, {profile.link_bits_per_s / 1e6:.4g} Mbit/s: {shaping['method']}")
 
     output = results / (f"fleet-{name}.json" if story == "steady" else f"fleet-{name}-{story}.json")
@@ -141,14 +141,14 @@ def _check_memory(profile: Profile) -> None:
         )
 
 
-def _choose_network(profile: Profile) -> tuple[Network, report.Figures]:
+def _choose_network(profile: Profile, kind: type[Namespaces]) -> tuple[Network, report.Figures]:
     link = profile.link_bits_per_s, profile.round_trips_s
     congestion = Path("/proc/sys/net/ipv4/tcp_congestion_control").read_text().strip()
     if not can_make_namespaces():
         method = "a TCP proxy, for want of root or iproute2: no headers counted, no NICs shaped"
         return ShapedProxy(*link), {"kernel": False, "method": method}
-    delay = "netem" if has_netem() else "a userland packet delay line (no netem in this kernel)"
-    return Namespaces(*link, profile.nics_bits_per_s, shape_control=profile.shape_control), {
+    delay = "netem" if has_netem() and kind is Namespaces else "a userland packet delay line"
+    return kind(*link, profile.nics_bits_per_s, shape_control=profile.shape_control), {
         "kernel": True,
         "method": f"namespaces, tc tbf and {delay}",
         "nics_bits_per_s": profile.nics_bits_per_s,

@@ -97,6 +97,23 @@ PROFILES = {
             frugal=True,
             churn=0.05,
         ),
+        # Half of 300 versions on half of 32 cores, so that two runs at once take under 15 minutes.
+        # The default lease would keep versions too far apart for that. Rollouts are short enough
+        # to have left the standby buffer by the next version, as at the real pace.
+        Profile(
+            name="tail",
+            size_bytes=2_000_000_000,
+            link_bits_per_s=200e6,
+            round_trips_s=ROUND_TRIPS_S[-1:],
+            workers=5,
+            cores={"trainer": 2},
+            versions=151,
+            precision=Precision.BF16,
+            concentrated_every=0,
+            rest_s=0.1,
+            sample_every_s=5.0,
+            settings=Settings(cutoff_s=8.0, pin_limit_s=1.5, drain_s=0.25, send_keyframe_every=100),
+        ),
         # What does not shrink: serial work and memory bandwidth.
         Profile(
             name="slice",

@@ -21,7 +21,7 @@ from benchmarks.fleet.profiles import Profile
 from benchmarks.fleet.registry import Absence, WorkerRegistry
 from benchmarks.fleet.trainer import Published, Trainer
 from benchmarks.fleet.usage import Meter, Usage
-from benchmarks.fleet.weights import Replay, Synthetic
+from benchmarks.fleet.weights import Drifting, Replay, Synthetic
 from benchmarks.process import ThreadClock
 from weightrelay.errors import BadConfig, Stale, Unavailable
 from weightrelay.local.launcher import LocalCluster
@@ -66,7 +66,7 @@ class Run:
         self,
         cluster: LocalCluster,
         profile: Profile,
-        source: Synthetic | Replay,
+        source: Synthetic | Drifting | Replay,
         seed: int,
         trainer_cpus: Collection[int],
     ) -> None:
@@ -285,7 +285,11 @@ class Run:
                 time.sleep(POLL_S)
             return False
 
-        exact = self._pool.map(holds_the_truth, workers)
+        def on_idle_cores(worker: str) -> bool:
+            with borrowing(self._trainer_cpus):
+                return holds_the_truth(worker)
+
+        exact = self._pool.map(on_idle_cores, workers)
         return [name for name, is_exact in zip(workers, exact, strict=True) if not is_exact]
 
     def _swap_pause_s(self, workers: list[str]) -> float:

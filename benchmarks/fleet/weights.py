@@ -1,11 +1,13 @@
 """The versions to publish, one at a time, in memory that the trainer's process shares."""
 
+import ctypes
 import mmap
 import os
 import re
 import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -16,6 +18,7 @@ from benchmarks.fleet.profiles import Profile
 from weightrelay.errors import BadConfig
 from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.local.synth import Synth
+from weightrelay.local.synth_model import Precision
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.hashing import hash_chunk, hash_weights
 from weightrelay.weights.header import encode_header
@@ -23,7 +26,11 @@ from weightrelay.weights.layout import Chunk, Layout
 
 T = TypeVar("T")
 
-BLOCK_BYTES = 2 << 20
+_memcmp = ctypes.CDLL(None).memcmp  # It is quicker than numpy's comparison.
+_memcmp.argtypes = ctypes.c_void_p, ctypes.c_void_p, ctypes.c_size_t
+
+STRETCH = 2 << 20  # elements, which is more than a chunk has
+SHARES = np.array([0, *np.geomspace(0.001, 0.8, 30)])  # of a chunk, that a drifting step may change
 
 
 class SharedWeights:
@@ -56,10 +63,9 @@ class SharedWeights:
                 file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ
             )
         ours, theirs = self.data, np.frombuffer(mapped, np.uint8)[len(header) :]
-        blocks = [slice(at, at + BLOCK_BYTES) for at in range(0, len(ours), BLOCK_BYTES)]
-        return (mapped[: len(header)], len(theirs)) == (header, len(ours)) and all(
-            np.array_equal(ours[block], theirs[block]) for block in blocks
-        )
+        if (mapped[: len(header)], len(theirs)) != (header, len(ours)):
+            return False
+        return bool(_memcmp(ours.ctypes.data, theirs.ctypes.data, len(ours)) == 0)
 
     def _each_chunk(self, work: Callable[[Chunk], T]) -> list[T]:
         with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
@@ -97,6 +103,58 @@ class Synthetic:
 
     def _read(self, chunk: Chunk, out: memoryview) -> None:
         np.copyto(np.asarray(out), self._synth.data[chunk.in_data])
+
+
+class Drifting:
+    """Synthetic weights whose steps take one pass over memory, where `Synthetic`'s take seconds.
+
+    A changed element moves to a neighbouring value. Which ones change doesn't depend on their
+    size, as it does in training, so a delta is somewhat larger than a real one with that share.
+    Each tensor changes at a rate of its own, which is drawn anew at each step.
+    """
+
+    def __init__(self, profile: Profile, seed: int) -> None:
+        self.changed, self._concentrated = profile.changed, False
+        self._rng = rng = np.random.default_rng(seed)
+        first = Synthetic(replace(profile, precision=Precision.BF16), seed, count=1)
+        next(iter(first))
+        self.weights = first.weights
+        # A chunk takes a random stretch of the moves that have its tensor's share of changes.
+        draws = rng.random(2 * STRETCH, np.float32)
+        signs = rng.choice(np.array([1, 0xFFFF], np.uint16), draws.size)
+        self._moves = [signs * (draws < share) for share in SHARES]
+
+    def __iter__(self) -> Iterator[float | None]:
+        yield None
+        while True:
+            yield self._step()
+
+    def aim(self, changed: float, *, concentrated: bool = False) -> None:
+        """A concentrated step has all its changes in a few neighbouring chunks."""
+        self.changed, self._concentrated = changed, concentrated
+
+    def _step(self) -> float:
+        chunks, rng = self.weights.layout.chunks, self._rng
+        sizes = np.array([chunk.in_data.stop - chunk.in_data.start for chunk in chunks])
+        if self._concentrated:
+            ends, width = np.cumsum(sizes) / sizes.sum(), self.changed / SHARES[-1]
+            first = rng.uniform(0, 1 - width)
+            shares = ((first < ends) & (ends - sizes / sizes.sum() < first + width)).astype(float)
+        else:
+            rates = {tensor.name: rng.lognormal() for tensor in self.weights.layout.tensors}
+            shares = np.array([rates[chunk.tensor.name] for chunk in chunks])
+        shares *= self.changed / np.average(shares, weights=sizes)
+        levels = np.abs(shares[:, None] - SHARES).argmin(axis=1)
+        starts = rng.integers(STRETCH, size=len(chunks))
+
+        def move(chunk: Chunk, level: int, start: int) -> None:
+            bits = self.weights.data[chunk.in_data].view(np.uint16)
+            bits += self._moves[level][start : start + bits.size]
+
+        with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+            list(pool.map(move, chunks, levels, starts))
+        self.changed = float(np.average(SHARES[levels], weights=sizes))
+        return self.changed
 
 
 class Replay:

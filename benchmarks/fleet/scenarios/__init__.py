@@ -6,9 +6,12 @@ from functools import partial
 
 from benchmarks.fleet.profiles import Profile
 from benchmarks.fleet.report import Figures
+from benchmarks.fleet.rough_link import RoughLinks
 from benchmarks.fleet.run import Run
-from benchmarks.fleet.scenarios import catch_up, failures, spot, steady, uneven
+from benchmarks.fleet.scenarios import catch_up, failures, spot, steady, tail, uneven
+from benchmarks.fleet.weights import Drifting, Synthetic
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.local.namespaces import Namespaces
 
 
 @dataclass(frozen=True)
@@ -17,6 +20,8 @@ class Scenario:
     play: Callable[[Run], Figures]
     adapt: Callable[[Profile], Profile] = steady.undisturbed
     cluster: type[LocalCluster] = LocalCluster
+    network: type[Namespaces] = Namespaces
+    source: type[Synthetic | Drifting] = Synthetic
 
 
 SCENARIOS = {
@@ -33,6 +38,13 @@ SCENARIOS = {
         "concentrated deltas, dense ones, and dense ones in a row", uneven.uneven, uneven.for_uneven
     ),
     "soak": Scenario("500 quick versions of 50 MB: what grows?", steady.soak, steady.for_soak),
+    "tail": Scenario(
+        "uneven steps among losses, rival traffic, joins and faults; use it with its own profile",
+        tail.tail,
+        adapt=lambda profile: profile,
+        network=RoughLinks,
+        source=Drifting,
+    ),
     "paused": Scenario("a worker sleeps through 15 versions", catch_up.paused),
     "many-paused": Scenario("a sixth of the workers do", catch_up.many_paused),
     "cut-off": Scenario("a region misses 7 versions", catch_up.cut_off, catch_up.for_cut_off),
