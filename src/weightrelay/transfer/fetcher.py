@@ -1,17 +1,16 @@
-"""A node as a subscriber: it connects the `Scheduler` to sources, and to those who await items."""
+"""A node as a subscriber: it connects the `Scheduler` to the sources of the items that it wants."""
 
 import asyncio
 import math
 import socket
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass, field
 from enum import Enum
 from functools import partial
 from itertools import product
-from typing import Generic, NoReturn, TypeVar
+from typing import NoReturn, TypeVar
 
-from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Item
 from weightrelay.config import Cluster
 from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
 from weightrelay.net.client import Client
@@ -44,7 +43,6 @@ from weightrelay.protocol.announcements import (
     locate_all,
     pack,
     unpack,
-    without,
 )
 from weightrelay.protocol.scheduler import Scheduler
 from weightrelay.protocol.sources import PEER, Kind, State
@@ -64,6 +62,7 @@ from weightrelay.transfer.subscription import (
     speak,
     until_given_up,
 )
+from weightrelay.transfer.wants import Wants
 
 T = TypeVar("T")
 
@@ -80,13 +79,7 @@ class Presence(Enum):
     DOWN = "it can't be reached, or has missed its heartbeats"
 
 
-@dataclass
-class _Waiters(Generic[T]):
-    since_s: float
-    futures: list[asyncio.Future[T]] = field(default_factory=list)
-
-
-class Fetcher(Generic[T]):
+class Fetcher(Wants[T]):
     def __init__(
         self,
         client: Client,
@@ -100,20 +93,14 @@ class Fetcher(Generic[T]):
         Stores and relays announce all that they hold to each other. If `sources_show_all`, an item
         that none of them announces is therefore not waited for.
         """
+        super().__init__(scheduler)
         self._client = client
-        self._scheduler = scheduler
         self._accept = accept
         self._sources_show_all = sources_show_all
         self._subscriptions: dict[str, Subscription] = {}
         self._presence: dict[str, Presence] = {}
         self._last_announced: dict[str, ItemSet] = {}  # by those, on their last connection
         self._redials: dict[str, asyncio.Event] = {}
-        self._awaited = ItemSet()
-        self._waiters: dict[Item, _Waiters[T]] = {}
-        self._prefetched = ItemSet()
-        self._arrived = ItemSet()  # of those. The scheduler knows, so it needn't be told again.
-        self._is_prefetching = True
-        self._grown: dict[Series, None] = {}  # More of these is awaited than the scheduler knows.
         self._is_dispatch_due = False
         self._ticks, self._ticked_at_s = 0, now_s()
         self.changes = Notifier()  # of what is available
@@ -124,68 +111,6 @@ class Fetcher(Generic[T]):
         self.on_link_news: Callable[[str, LinkNews], None] = lambda *_: None
         self.on_stalled: Callable[[Series, int], None] = lambda *_: None
         self.on_left: Callable[[Series], None] = lambda _: None
-
-    # Items.
-
-    async def fetch(self, item: Item, size_bytes: int = 0) -> T:
-        """Returns what `accept` made of it. However many await it, it is fetched once."""
-        future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
-        waiters = self._waiters.setdefault(item, _Waiters(self.clock_s()))
-        waiters.futures.append(future)
-        was_awaited = self._awaited[series := locate(item)[0]]
-        self._awaited.add(item)
-        if was_awaited:  # Thousands may be added in one turn, and telling takes longer than adding.
-            self._grown[series] = None
-            self._dispatch_soon()
-        else:
-            self._update_want(series)
-        self._scheduler.sized(series, size_bytes)
-        try:
-            return await future
-        finally:
-            waiters.futures.remove(future)
-            if not waiters.futures and self._waiters.get(item) is waiters:
-                self._end_wait(item)
-
-    def provide(self, item: Item, value: T) -> None:
-        """The node has come by the item in another way."""
-        self._prefetched.discard(item)
-        for future in self._end_wait(item):
-            future.set_result(value)
-
-    @property
-    def awaited(self) -> list[Item]:
-        return list(self._waiters)
-
-    def awaited_of(self) -> dict[Series, int]:
-        return {series: self._awaited[series] for series in self._awaited.series}
-
-    def prefetch(self, series: Series, bits: int) -> None:
-        """Fetches these items once each, when they are announced. It replaces the last call's."""
-        if bits or self._prefetched[series]:
-            self._prefetched[series], self._arrived[series] = bits, 0
-            self._update_want(series)
-
-    def place_standing_requests(self, series: Series, ranges: int, stores: list[str]) -> None:
-        if self._was_paused():  # It has yet to read what the other relays have brought in since.
-            return
-        for store, bits in self._scheduler.link.place_standing_requests(series, ranges, stores):
-            self.send(store, StandingRequest(series, pack(bits)))
-
-    def set_prefetching(self, is_on: bool) -> None:
-        if is_on != self._is_prefetching:
-            self._is_prefetching = is_on
-            for series in self._prefetched.series:
-                self._update_want(series)
-
-    def abandon(self, is_gone: Callable[[Attempt], bool]) -> None:
-        for series in self._prefetched.series:
-            if is_gone(series.attempt):
-                self.prefetch(series, 0)
-        for series in self._awaited.series:
-            if is_gone(series.attempt):
-                for item in series.items(self._awaited[series]):
-                    self._fail(item, Missing(f"{item} is no longer kept"))
 
     # Sources.
 
@@ -391,13 +316,11 @@ class Fetcher(Generic[T]):
 
     # Requests.
 
-    def _update_want(self, series: Series) -> None:
-        self._grown.pop(series, None)
-        awaited = self._awaited[series]
-        ahead = without(self._prefetched[series], self._arrived[series])
-        bits = awaited | (ahead if self._is_prefetching else 0)
-        self._scheduler.want(series, bits, self.clock_s(), is_awaited=bool(awaited))
-        self._dispatch_soon()
+    def place_standing_requests(self, series: Series, ranges: int, stores: list[str]) -> None:
+        if self._was_paused():  # It has yet to read what the other relays have brought in since.
+            return
+        for store, bits in self._scheduler.link.place_standing_requests(series, ranges, stores):
+            self.send(store, StandingRequest(series, pack(bits)))
 
     def _changed(self) -> None:
         self._dispatch_soon()
@@ -439,13 +362,6 @@ class Fetcher(Generic[T]):
             await cancel(checks.values())
         finally:
             self._provide_passed(checks)
-
-    def _provide_passed(self, checks: dict[Item, asyncio.Future[T]]) -> None:
-        """A check may have passed although its connection is ending. The node has kept that item,
-        and no source may have it to send again."""
-        for item, check in checks.items():
-            if check.done() and not (check.cancelled() or check.exception()):
-                self.provide(item, check.result())
 
     async def _read_messages(self, address: str, subscription: Subscription) -> None:
         turns = Turns()
@@ -548,43 +464,8 @@ class Fetcher(Generic[T]):
     def _deliver(self, address: str, reply: Reply) -> None:
         (first, *more), checks, size_bytes, since_s, arrived_s = reply
         series, bits = locate_all(reply.items)
-        if any(check.exception() for check in checks.values()):
-            self._hand_over_each(checks)
-        elif self._awaited[series] & bits:
-            self._stop_awaiting(series, bits)
-            for item, check in checks.items():
-                for future in self._take_waiters(item):
-                    future.set_result(check.result())
+        self._hand_over(series, bits, checks)
         now = self.clock_s()
         self._scheduler.delivered(address, first, size_bytes, now, since_s, arrived_s, more)
         if self._prefetched[series]:
             self._arrived[series] |= bits
-
-    def _hand_over_each(self, checks: dict[Item, asyncio.Future[T]]) -> None:
-        """Only Corrupt is the source's fault. Any other failure, such as a full disk, is ours."""
-        for item, check in checks.items():
-            if (error := check.exception()) is None:
-                for future in self._end_wait(item):
-                    future.set_result(check.result())
-            elif isinstance(error, WeightRelayError | OSError) and not isinstance(error, Corrupt):
-                self._fail(item, error)
-            else:
-                self._provide_passed(checks)
-                raise error
-
-    def _fail(self, item: Item, error: Exception) -> None:
-        for future in self._end_wait(item):
-            future.set_exception(error)
-
-    def _end_wait(self, item: Item) -> list[asyncio.Future[T]]:
-        if item in self._waiters:
-            self._stop_awaiting(*locate_all([item]))
-        return self._take_waiters(item)
-
-    def _stop_awaiting(self, series: Series, bits: int) -> None:
-        self._awaited.discard_bits(series, bits)
-        self._update_want(series)
-
-    def _take_waiters(self, item: Item) -> list[asyncio.Future[T]]:
-        waiters = self._waiters.pop(item, None)
-        return [future for future in waiters.futures if not future.done()] if waiters else []
