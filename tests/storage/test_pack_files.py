@@ -1,12 +1,14 @@
 """Pieces that a disk keeps in packs: reading, rot, repair, room and power cuts."""
 
 import asyncio
+import contextlib
 import errno
 import io
 import os
 import random
 import threading
 import tracemalloc
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -17,7 +19,7 @@ import pytest
 from tests.simulation.disks import Disks
 from tests.storage.test_damage import KEYS, reads_fail, reads_give_zeros
 from tests.stored import Stored, stored
-from weightrelay.codec.pack import MAX_PACK_PIECES
+from weightrelay.codec.pack import MAX_PACK_PIECES, Pack
 from weightrelay.codec.piece import Attempt, Item, PieceName, encode_piece
 from weightrelay.codec.placement import MAX_PIECES
 from weightrelay.errors import Missing, NoSpace
@@ -35,6 +37,15 @@ ATTEMPT, DRAWS = Attempt(1, 1, 0x1234_5678_9ABC), random.Random(1)
 def pieces(*indexes: int, size_bytes: int = 40) -> dict[Item, bytes]:
     names = (PieceName(ATTEMPT, index) for index in indexes)
     return {it: encode_piece(it, 0, [DRAWS.randbytes(size_bytes)]) for it in names}
+
+
+def read_all(blobs: DiskBlobStore, items: Iterable[Item]) -> Pack:
+    """Reads and checks these items, and leaves out those that are missing or damaged."""
+    found = {}
+    for item in items:
+        with contextlib.suppress(Missing, Unreadable):
+            found[item] = blobs.read(item)
+    return Pack.of(found)
 
 
 PIECES = pieces(32, 0, 16)
@@ -108,7 +119,7 @@ def test_several_pieces_are_read_at_once_without_the_damaged_one(
     tmp_path: Path, pack: Path
 ) -> None:
     flip(pack, FULL_BYTES // 2)
-    read = (blobs := start(tmp_path)).read_all([LAST, MIDDLE, PieceName(ATTEMPT, 7), FIRST])
+    read = read_all(blobs := start(tmp_path), [LAST, MIDDLE, PieceName(ATTEMPT, 7), FIRST])
     assert [it for it, _ in read.contents] == [LAST, FIRST]
     assert bytes(read.body) == PIECES[LAST] + PIECES[FIRST]
     assert blobs.set_aside(ATTEMPT) == [MIDDLE]
@@ -123,7 +134,7 @@ def test_any_rotten_byte_costs_only_its_piece_which_a_full_disk_mends(
         for at_byte in range(FULL_BYTES):
             flip(pack, at_byte, bits)
             hit, blobs = (FIRST, MIDDLE, LAST)[at_byte // PIECE_BYTES], start(tmp_path)
-            assert set(blobs.read_all(PIECES).split()) == set(PIECES) - {hit}
+            assert set(read_all(blobs, PIECES).split()) == set(PIECES) - {hit}
             blobs = start(tmp_path)
             assert blobs.set_aside(ATTEMPT) == [hit] and not blobs.holds(hit)
             blobs.put(hit, PIECES[hit])
@@ -295,4 +306,4 @@ def test_the_tests_kit_harms_only_the_piece_that_it_is_given(tmp_path: Path, pac
     first.write_bytes(first.read_bytes()[::-1])
     last.unlink()
     assert not last.exists() and first.read_bytes() == PIECES[FIRST][::-1]
-    assert blobs.read_all(PIECES).split() == {MIDDLE: PIECES[MIDDLE]}
+    assert read_all(blobs, PIECES).split() == {MIDDLE: PIECES[MIDDLE]}

@@ -5,12 +5,11 @@ One that is not `durable` is a cache: when it has no room, it evicts its oldest 
 
 import contextlib
 import threading
-from collections.abc import Collection, Generator, Iterable, Iterator, Mapping
+from collections.abc import Collection, Generator, Iterator, Mapping
 from pathlib import Path
 
 import numpy as np
 
-from weightrelay.codec.pack import Pack
 from weightrelay.codec.piece import (
     MAX_PIECE_BYTES,
     Attempt,
@@ -100,14 +99,6 @@ class DiskBlobStore(BlobStore):
                 left_bytes -= len(block)
                 yield block, left_bytes <= 0
         raise Missing(f"{item} has been replaced on disk")
-
-    def read_all(self, items: Iterable[Item]) -> Pack:
-        """Reads and checks these items, and leaves out those that are missing or damaged."""
-        found = {}
-        for item in items:
-            with contextlib.suppress(Missing, Unreadable):
-                found[item] = self.read(item)
-        return Pack.of(found)
 
     def pack_of(self, item: Item) -> list[Item]:
         """Returns the items that were written together with this one, in order, and itself. It
