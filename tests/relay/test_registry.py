@@ -39,11 +39,11 @@ def spreads(folder: Path, *reports: Report, head: int = 3) -> list[Spread]:
         watcher = SimpleNamespace(committed_at_s=commits, first_version=1, changes=Notifier())
         watcher.state = SimpleNamespace(version=head, origin=None)
         registry = WorkerRegistry(folder, cast(Any, watcher), Traffic())
-        await first_of(registry.follow(), asyncio.sleep(0))
+        await first_of(registry.times.follow(), asyncio.sleep(0))
         for report in reports:
             with registry.attending("worker:1", report):
                 pass
-        return registry.history.asked_for(EVERYTHING)[::-1]
+        return registry.times.history.asked_for(EVERYTHING)[::-1]
 
     return asyncio.run(hear())
 
@@ -375,11 +375,11 @@ def test_a_worker_that_fell_over_64_behind_counts_in_the_versions_that_it_missed
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K7: no other relay has a copy")
 def test_a_relay_s_times_outlast_its_disk(relays: Relays) -> None:
-    relays.running["a"].history.put(Spread(3, workers=1))
+    relays.running["a"].times.history.put(Spread(3, workers=1))
     relays.let_pass(0)
     relays.start("a")
     relays.let_pass(0)
-    assert any(it.history.asked_for(EVERYTHING) for it in relays.running.values())
+    assert any(it.times.history.asked_for(EVERYTHING) for it in relays.running.values())
 
 
 @pytest.mark.parametrize("part", [None, "1/2"])

@@ -141,12 +141,12 @@ class Relay:
             self._link.run(),
             forever("announce to relays", self._for_siblings.send_announcements),
             forever("announce to workers", self._seeder.send_announcements),
-            forever("time the versions", self._registry.follow),
+            forever("time the versions", self._registry.times.follow),
             forever("copy the other relays' registries", self._copy_registries),
             forever(
                 "get the casting vote", partial(self._registry.vote.renew, self._client, self._node)
             ),
-            forever("save the history", self._registry.history.save_changes),
+            forever("save the history", self._registry.times.history.save_changes),
             forever("keep the registry on the stores", self._backup.keep_up),
             forever("assemble manifests", self._assembler.finish_one),
             self._prefetcher.run(),

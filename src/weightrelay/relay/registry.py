@@ -1,5 +1,4 @@
-"""The workers that ask this relay for the head, what they say of themselves, and from that, how
-long each version took to reach them.
+"""Lists the workers that ask this relay for the head, and what they say of themselves.
 
 A worker that has fallen silent may be cut off and still running. So it is remembered, across
 restarts too, until it says goodbye, comes back at another address, or an operator forgets it. Only
@@ -31,7 +30,6 @@ from weightrelay.protocol.election import Candidacy, Claims, Roster, term_s
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.replica import Host
 from weightrelay.protocol.reports import (
-    HISTORY_VERSIONS,
     MAX_REPORT_BYTES,
     MAX_TEXT,
     RESTARTING,
@@ -41,8 +39,6 @@ from weightrelay.protocol.reports import (
     RegistryReport,
     Report,
     Row,
-    Spread,
-    Spreads,
     charged,
     describe,
 )
@@ -51,11 +47,11 @@ from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.relay.casting_vote import CastingVote
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.traffic import Traffic
+from weightrelay.relay.version_times import Timed, VersionTimes
 from weightrelay.runtime.clock import now_s, wall_clock_s
-from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.writing import replace_file
-from weightrelay.storage.history import VersionHistory, check_asker, packed
+from weightrelay.storage.history import packed
 from weightrelay.weights.parts import MAX_PARTS
 
 _LINGER_S = 900.0  # for a goodbye to reach every relay, before its worker's rows are dropped
@@ -68,14 +64,9 @@ _COPIES_BYTES = 2 << 20
 
 
 @dataclass(slots=True)
-class _Entry:
-    report: Report  # the first that named its present version
-    reported_at_s: float
-    condition: Condition  # the latest
+class _Entry(Timed):
     address: str
     heard_at_s: float
-    connected_at_s: float = 0.0
-    started_at_s: float = -math.inf  # when it first served, which is infinite until it has
     starting_s: float = 0.0  # since it last served, over all of its crashes
     asked_at_s: float = 0.0
     questions: int = 0  # that the relay is holding
@@ -99,11 +90,6 @@ class _Entry:
             self.failure = said.reason or self.failure
         elif said.state in ("serving", "stopped"):
             self.failure = None
-
-    def ended_s(self, since_s: float = 0.0) -> dict[str, float]:
-        """When each stage of its version ended, counted from `since_s` on the relay's clock."""
-        at_s = self.reported_at_s - since_s
-        return {stage: at_s - ago_s for stage, ago_s in self.report.ago_s.items()}
 
 
 class WorkerRegistry:
@@ -133,10 +119,7 @@ class WorkerRegistry:
         self._claims = Claims()
         self.vote = CastingVote()
         self.backed_up_firsts: set[tuple[str, str]] = set()  # that would outlast this disk
-        # Times here are on this relay's clock, since its idea of when the commit was may improve.
-        # Those in the history's copies count from the commit.
-        self._open = Recent[int, Spread](HISTORY_VERSIONS)
-        self.history = VersionHistory(folder, Spread)
+        self.times = VersionTimes(folder, watcher, traffic)
 
     @contextlib.contextmanager
     def attending(self, address: str | None, report: Report | None) -> Iterator[None]:
@@ -160,20 +143,6 @@ class WorkerRegistry:
             entry.questions -= 1
             if not has_hung_up:
                 entry.heard_at_s = now_s()
-
-    async def follow(self) -> None:
-        """Opens a spread for each new version, and keeps the history's copies up to date."""
-        watcher = self._watcher
-        newest = max(self._open, default=watcher.first_version)
-        for version in sorted(watcher.committed_at_s):
-            if newest < version <= watcher.state.version:
-                self._open[version] = Spread(
-                    version, relay_s={"tell": now_s()}, origin=watcher.state.origin
-                )
-        known = watcher.state, dict(watcher.committed_at_s)
-        for spread in list(self._open.values())[-1 - MAX_BEHIND :]:  # Older times are settled.
-            self._record(spread)
-        await watcher.changes.until(lambda: (watcher.state, watcher.committed_at_s) != known)
 
     async def copy_from(self, client: Client, siblings: list[str]) -> None:
         for sibling in siblings:
@@ -324,16 +293,8 @@ class WorkerRegistry:
         return web.Response(body=messages.encode(may_restart(asked, present)))
 
     async def get_history(self, request: web.Request) -> web.Response:
-        check_asker(request, self._watcher.state)
         connected = [entry for entry in self._entries.values() if entry.is_connected]
-        oldest = min((it.condition.version for it in connected), default=math.inf)
-        waiting = {
-            version: sum(self._is_owed(entry, version) for entry in connected)
-            for version in self._open
-            if version > oldest
-        }
-        spreads, state = self.history.asked_for(request), self._watcher.state
-        return packed(Spreads(spreads, waiting, state.version, len(connected), state.origin))
+        return self.times.answer(request, connected)
 
     # The workers.
 
@@ -360,7 +321,7 @@ class WorkerRegistry:
         elif entry.started_at_s == math.inf and condition.version:
             entry.started_at_s = max(entry.ended_s().values(), default=now)
         if is_new:
-            self._note_served(entry, counted_version)
+            self.times.note_served(entry, counted_version)
         return entry
 
     def _drop_those_that_left(self) -> None:
@@ -478,7 +439,7 @@ class WorkerRegistry:
 
     def _row(self, entry: _Entry) -> Row:
         version, took_s, slowest = entry.report.condition.version, None, None
-        if entry.report.ago_s and self._is_timed(entry, version):
+        if entry.report.ago_s and self.times.is_timed(entry, version):
             stages_s = charged(entry.ended_s(self._watcher.committed_at_s[version]))
             took_s = round(sum(stages_s.values()), 2)
             stage = max(stages_s, key=stages_s.__getitem__)
@@ -488,40 +449,6 @@ class WorkerRegistry:
         condition = replace(entry.condition, connected_s=connected_s)
         row = Row(condition, entry.address, int(entry.silent_s), took_s, slowest)
         return replace(row, failure=entry.failure)
-
-    # The versions.
-
-    def _note_served(self, entry: _Entry, counted_version: int) -> None:
-        """A version that was skipped is served by the next."""
-        ended_at_s, served = entry.ended_s(), entry.condition.version
-        for version, spread in self._open.items():
-            is_new = counted_version < version <= served
-            if is_new and ended_at_s and self._is_timed(entry, version):
-                spread.workers += 1
-                if max(ended_at_s.values()) > spread.served_s:
-                    spread.last_worker, spread.sender = entry.condition.name, entry.report.sender
-                    spread.worker_s = ended_at_s
-                self._record(spread)
-
-    def _is_timed(self, entry: _Entry, version: int) -> bool:
-        """Whether it had connected and started by the commit. Nobody starts before version 1."""
-        since_s = max(entry.connected_at_s, entry.started_at_s if version > 1 else -math.inf)
-        return since_s <= self._watcher.committed_at_s.get(version, -math.inf)
-
-    def _is_owed(self, entry: _Entry, version: int) -> bool:
-        return entry.condition.version < version and self._is_timed(entry, version)
-
-    def _record(self, spread: Spread) -> None:
-        if (committed_at_s := self._watcher.committed_at_s.get(spread.version)) is None:
-            return
-        spread.link_bytes, crossed_at_s = self._traffic.crossed(spread.version)
-        if spread.link_bytes and crossed_at_s <= spread.served_s:  # Later ones are for new workers.
-            spread.relay_s["cross"] = crossed_at_s
-        relay_s, worker_s = (
-            {stage: round(at_s - committed_at_s, 4) for stage, at_s in times.items()}
-            for times in (spread.relay_s, spread.worker_s)
-        )
-        self.history.put(replace(spread, relay_s=relay_s, worker_s=worker_s))
 
 
 def _key(row: Row) -> tuple[str, str]:
