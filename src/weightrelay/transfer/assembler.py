@@ -1,11 +1,13 @@
-"""Makes a delta's manifest where it is needed, so that it need not follow the last piece.
+"""This module rebuilds a delta's manifest locally, so that a node need not download it.
 
-A manifest is megabytes long, and the trainer can write it only at the very end. But its layout and
-its unchanged hashes are those of its base, and the other hashes come in the pieces. The rest is its
-*seal*, of about 100 bytes, which is passed on unasked. What is made from these is checked as if it
-had been fetched, so it is used only if it is what the trainer signed, byte for byte.
+A manifest is megabytes long, and the trainer can write it only after the last piece. But its layout
+and its unchanged hashes are those of its base, and the other hashes come in the pieces. The
+remainder is the *seal*, of about 100 bytes, which sources push without a request. The rebuilt
+manifest is checked like a downloaded one, so it is used only if it is exactly what the trainer
+signed.
 
-This is only a short cut: a node that lacks any of them fetches the manifest (journal/seals.md).
+This is only an optimization. A node that lacks the base's manifest, a piece or the seal downloads
+the manifest instead. See journal/seals.md.
 """
 
 import contextlib
@@ -29,23 +31,23 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.hashing import HASH_BYTES
 
-# A seal is one more message from each relay to each worker. Beside fewer pieces than this, that
-# costs a region more than it does to pass round so small a manifest.
+# A seal is one more message from each relay to each worker. For a version with fewer ranges than
+# this, those messages cost a region more than distributing the small manifest does.
 _LEAST_RANGES_FOR_WORKERS = 32
-_PAUSE_S = 0.5  # The brief's link brings a piece in half of this, even of a small model.
+_PAUSE_S = 0.5  # A link of the target speed delivers a piece in half this time.
 _HASH = np.dtype(f"V{HASH_BYTES}")
 
 
 def is_for_workers(pending: PendingVersion) -> bool:
-    """Whether workers assemble this version's manifest, as relays always do."""
+    """Returns whether workers assemble this version's manifest. Relays always do."""
     return pending.ranges >= _LEAST_RANGES_FOR_WORKERS
 
 
 @dataclass
 class _Draft:
     base: Attempt
-    hashes: NDArray[np.void]  # one element for each chunk
-    is_changed: NDArray[np.bool_]  # whether a piece has brought that hash
+    hashes: NDArray[np.void]  # This has one element for each chunk.
+    is_changed: NDArray[np.bool_]  # This marks the hashes that a piece has supplied.
     pieces: dict[int, PieceInfo] = field(default_factory=dict)
     seal: Seal | None = None
 
@@ -56,18 +58,19 @@ class Assembler:
         at_hand: Callable[[Attempt], Manifest | None],
         accept: Callable[[Attempt, bytes], Awaitable[None]],
     ) -> None:
-        """`accept` checks and keeps a manifest, and raises Corrupt if it is wrong."""
+        """Makes an assembler. `accept` checks and stores a manifest, or raises Corrupt."""
         self._at_hand, self._accept = at_hand, accept
         self._drafts = Recent[Attempt, _Draft](MAX_BEHIND + 1)
         self._changes = Notifier()
-        self._progress_at_s = -math.inf  # when a piece or a seal last came
+        self._progress_at_s = -math.inf  # This is when the last piece or seal arrived.
         self._in_hand: Attempt | None = None
 
     def __contains__(self, attempt: Attempt) -> bool:
         return attempt in self._drafts
 
     def begin(self, pending: PendingVersion) -> None:
-        """For a version of which no piece has come yet, and all are to be fetched."""
+        """Starts a draft manifest. The caller must have no piece of the version yet, and must be
+        about to fetch all of them."""
         if pending.base is None or pending.attempt in self:
             return
         if base := self._at_hand(pending.base) or self._drafts.get(pending.base):
@@ -76,7 +79,7 @@ class Assembler:
             self._drafts[pending.attempt] = _Draft(pending.base, *blank)
 
     def take_seal(self, pending: PendingVersion) -> bool:
-        """Returns whether it brings one that was lacking."""
+        """Records the seal of a pending version, and returns whether a draft needed it."""
         if pending.seal and (draft := self._drafts.get(pending.attempt)) and draft.seal is None:
             with contextlib.suppress(Corrupt):
                 draft.seal, self._progress_at_s = Seal.decode(pending.seal), now_s()
@@ -104,10 +107,11 @@ class Assembler:
         self._changes.announce()
 
     async def wait_for(self, attempt: Attempt, timeout_s: float) -> None:
-        """Waits while only pieces are lacking, and those keep coming. If they pause, a source may
-        have failed, and nothing counts as stalled until the manifest is asked for.
+        """Waits for a manifest to be assembled, while only pieces are missing and keep arriving.
 
-        A seal is sent before the commit, so one that has not come by now has been lost.
+        If the pieces pause, a source may have failed. The wait then ends, because no stall is
+        detected until the caller requests the manifest. There is no wait for a missing seal: a seal
+        is sent before the commit, so by now it has been lost.
         """
 
         def is_over() -> bool:

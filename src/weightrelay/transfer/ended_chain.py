@@ -1,11 +1,12 @@
-"""The last deltas of a chain that a keyframe from the trainer has ended.
+"""This module lets a node finish the old chain when the trainer publishes a new keyframe.
 
-They are due within 30 s like any others, and the keyframe may need minutes. So a relay or a worker
-that is on its way to them goes on as if the keyframe had not been committed, until it has them.
-So does a worker that is gathering a version of that chain, from its keyframe or from peers.
+The old chain's last deltas are due within 30 s like any others, and the keyframe may take minutes.
+So a relay or a worker that can reach those deltas acts as if the keyframe had not been committed,
+until it has them. So does a worker that is bootstrapping to a version of the old chain, from its
+keyframe or from peers.
 
-A trainer also sends a keyframe because the chain is lost, or its key has leaked. Those deltas will
-never come, so the node gives them up once they have stopped arriving.
+A trainer also sends a keyframe when the chain is lost, or its key has leaked. The old deltas will
+then never arrive, so the node abandons them once it stops making progress.
 """
 
 from collections.abc import Callable
@@ -21,8 +22,8 @@ from weightrelay.protocol.manifest import Entry
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.transfer.fetcher import Fetcher
 
-_MOST_STALLS = 2  # A relay helps a worker at its first.
-_MOST_KEYFRAME_STALLS = 4  # A keyframe's pieces may each need seconds on the link.
+_MOST_STALLS = 2  # A relay helps a worker after the first stall, so allow a second.
+_MOST_KEYFRAME_STALLS = 4  # Each piece of a keyframe may take seconds on the link.
 
 
 class EndedChain:
@@ -33,13 +34,13 @@ class EndedChain:
         reached: Callable[[], Entry | None],
         stall_s: float,
     ) -> None:
-        """`reached` gives the last version that the node has whole."""
+        """Makes the tracker. `reached` returns the newest version that the node holds in full."""
         self._fetcher, self._held, self._reached, self._stall_s = fetcher, held, reached, stall_s
         self.given_up_before = 0
-        self.gathering = 0  # the version that a worker's bootstrap is on its way to
+        self.gathering = 0  # This is the target version of a worker's bootstrap.
 
     def due(self, state: LogState) -> LogState:
-        """The state whose head the node is to reach next. It is usually `state` itself."""
+        """Returns the log state whose head the node should reach next, usually `state` itself."""
         reached = self._reached()
         lacked = reached.version + 1 if reached else 1
         oldest = max(lacked, state.version - MAX_BEHIND, self.given_up_before)
@@ -64,7 +65,11 @@ class EndedChain:
         changes: Notifier,
         is_held_up: Callable[[], object] = lambda: False,
     ) -> None:
-        """`changes` are the state's. While the node `is_held_up`, it has asked for nothing."""
+        """Abandons the ended chain if none of its items arrives for too long.
+
+        `changes` fires when the log state changes. While `is_held_up` returns true, the node has
+        requested nothing, so a lack of progress doesn't count.
+        """
 
         def progress() -> list[tuple[Series, int]] | None:
             if (now := state()) is None or self.due(now) is now:

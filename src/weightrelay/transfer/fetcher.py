@@ -1,4 +1,4 @@
-"""A node as a subscriber: it connects the `Scheduler` to the sources of the items that it wants."""
+"""This module is a node's download side. It connects the `Scheduler` to the node's sources."""
 
 import asyncio
 import math
@@ -68,11 +68,11 @@ T = TypeVar("T")
 
 
 class LeftToRegion(Missing):
-    """Another relay has brought it over the link, and no worker is waiting for it."""
+    """Another relay has downloaded the item over the link, and no worker is waiting for it."""
 
 
 class Presence(Enum):
-    """What is known of a source that the configuration lists."""
+    """This is the known health of a source that the configuration lists."""
 
     UNKNOWN = "it has not said what it holds yet"
     UP = "it has"
@@ -88,10 +88,10 @@ class Fetcher(Wants[T]):
         *,
         sources_show_all: bool,
     ) -> None:
-        """`accept` checks and keeps what a source has sent, and raises Corrupt if it is wrong.
+        """Makes a fetcher. `accept` checks and stores a received item, or raises Corrupt.
 
-        Stores and relays announce all that they hold to each other. If `sources_show_all`, an item
-        that none of them announces is therefore not waited for.
+        Stores and relays announce everything that they hold to each other, and so they set
+        `sources_show_all`. A fetch of an item that no source announces then fails after a timeout.
         """
         super().__init__(scheduler)
         self._client = client
@@ -99,12 +99,14 @@ class Fetcher(Wants[T]):
         self._sources_show_all = sources_show_all
         self._subscriptions: dict[str, Subscription] = {}
         self._presence: dict[str, Presence] = {}
-        self._last_announced: dict[str, ItemSet] = {}  # by those, on their last connection
+        # This is what each configured source had announced when its last connection ended.
+        self._last_announced: dict[str, ItemSet] = {}
         self._redials: dict[str, asyncio.Event] = {}
         self._is_dispatch_due = False
         self._ticks, self._ticked_at_s = 0, now_s()
-        self.changes = Notifier()  # of what is available
-        # If this is set, it takes the place of `accept`, and its result stands for every item.
+        self.changes = Notifier()  # This fires when the available items may have changed.
+        # If this callback is set, it replaces `accept`, and its result applies to every item of the
+        # pack.
         self.accept_pack: Callable[[str, dict[Item, memoryview]], Awaitable[T]] | None = None
         self.on_message: Callable[[str, Advice], None] = lambda *_: None
         self.on_note: Callable[[str, Note], None] = lambda *_: None
@@ -112,7 +114,7 @@ class Fetcher(Wants[T]):
         self.on_stalled: Callable[[Series, int], None] = lambda *_: None
         self.on_left: Callable[[Series], None] = lambda _: None
 
-    # Sources.
+    # These methods manage the connections to sources.
 
     async def subscribe(
         self,
@@ -121,7 +123,7 @@ class Fetcher(Wants[T]):
         greeting: Sequence[FromSubscriber] = (),
         heartbeat_s: float = TIMING.heartbeat_s,
     ) -> NoReturn:
-        """Uses a source until it fails, and then raises the reason."""
+        """Downloads from a source until the connection fails, and then raises the reason."""
         if kind is PEER and self._client.role_at(address) is not Role.WORKER:
             raise Unavailable(f"{address}: it was named as a peer, but is no worker")
         path = f"/subscribe/{self._client.keys.role}"
@@ -157,14 +159,14 @@ class Fetcher(Wants[T]):
         greeting: Sequence[FromSubscriber] = (),
         heartbeat_s: float = TIMING.heartbeat_s,
     ) -> NoReturn:
-        """Stays subscribed to these members of the cluster, whichever they are at the moment."""
+        """Stays subscribed to the members that `pick` selects, as the membership changes."""
 
         async def stay_subscribed(address: str, trouble: Trouble) -> None:
             began_s = self.clock_s()
             try:
                 subscribing = self.subscribe(address, kind, greeting, heartbeat_s)
                 await first_of(subscribing, self._until_redialled(address))
-            finally:  # One that has hung up may be there still. The next try will tell.
+            finally:  # A source that hung up may still be alive. The next attempt will tell.
                 was_up = self._presence.get(address) is Presence.UP
                 self._presence[address] = Presence.UNKNOWN if was_up else Presence.DOWN
                 if was_up:
@@ -189,8 +191,10 @@ class Fetcher(Wants[T]):
             await cancel(loops.values())
 
     def redial(self, addresses: list[str]) -> None:
-        """After an outage of the network, TCP may wait many seconds before it tries a connection
-        again. So those that are silent, or still opening, are replaced at once."""
+        """Reconnects at once to those of these sources that are silent or still connecting.
+
+        After a network outage, TCP's backoff may otherwise delay the next retry by many seconds.
+        """
         since_s = self.clock_s() - max(TIMING.deadline_s, self._scheduler.link.queue_s())
         for address in addresses:
             subscription = self._subscriptions.get(address)
@@ -198,7 +202,7 @@ class Fetcher(Wants[T]):
                 self.hang_up(address)
 
     def hang_up(self, address: str) -> None:
-        """And dials again. Nothing else takes requests back."""
+        """Closes the connection and reconnects, which is the only way to cancel requests."""
         self._redials.get(address, asyncio.Event()).set()
 
     async def _until_redialled(self, address: str) -> None:
@@ -211,7 +215,7 @@ class Fetcher(Wants[T]):
         return Presence.UNKNOWN if has_hung_up else presence
 
     def last_announced(self, address: str, series: Series) -> int:
-        """What a member of the cluster holds, or held before it failed."""
+        """Returns the items that a member has announced, or had announced before it failed."""
         if address in self._subscriptions or address not in self._last_announced:
             return self._scheduler.announced_by(address, series)
         return self._last_announced[address][series]
@@ -221,7 +225,7 @@ class Fetcher(Wants[T]):
             subscription.send(message)
 
     def connection_to(self, address: str) -> object:
-        """Something that differs for each connection, or None."""
+        """Returns a token that identifies the current connection, or None if there is none."""
         return self._subscriptions.get(address)
 
     def sockets_to(self, address: str) -> Sequence[socket.socket]:
@@ -231,11 +235,11 @@ class Fetcher(Wants[T]):
     def sources(self) -> list[str]:
         return list(self._subscriptions)
 
-    # Time.
+    # These methods handle deadlines and heartbeats.
 
     async def tick(self) -> None:
         await asyncio.sleep(TIMING.tick_s)
-        if self._was_paused():  # What has arrived meanwhile is read before anything is decided.
+        if self._was_paused():  # Read what arrived during the pause before judging any source.
             await asyncio.sleep(TIMING.tick_s)
         self._scheduler.link.late_ticks_s.append(now_s() - self._ticked_at_s - TIMING.tick_s)
         self._ticks, self._ticked_at_s = self._ticks + 1, now_s()
@@ -263,16 +267,20 @@ class Fetcher(Wants[T]):
         self._changed()
 
     def clock_s(self) -> float:
-        """It stands still while this node is paused or starved, which is no source's fault."""
+        """Returns the scheduler's time. This clock stops while the node is paused or starved of
+        CPU, so that no source is blamed for that time."""
         return self._ticks * TIMING.tick_s + min(now_s() - self._ticked_at_s, TIMING.tick_s)
 
     def _was_paused(self) -> bool:
         return now_s() - self._ticked_at_s > TIMING.deadline_s
 
     def _count_bytes(self, address: str, subscription: Subscription, more_bytes: int = 0) -> None:
-        """Any byte shows that the source is alive. But only the reply's blocks are progress, and
-        the frame that is still arriving, which may be one. Or chatter would put off a deadline.
-        `more_bytes` are those of a pack's other pieces."""
+        """Reports the newly arrived bytes of a reply to the scheduler.
+
+        Any byte shows that the source is alive. But only the reply's blocks, and the frame that is
+        still arriving, count as progress. Otherwise control messages could postpone a deadline.
+        `more_bytes` is the size of the pack's other pieces.
+        """
         arrived_bytes = max(subscription.channel.arrived_bytes(), subscription.arrived_bytes)
         if arrived_bytes > subscription.arrived_bytes or subscription.replies:
             subscription.arrived_bytes, subscription.heard_at_s = arrived_bytes, self.clock_s()
@@ -299,7 +307,11 @@ class Fetcher(Wants[T]):
             self._scheduler.link.siblings.fell_silent(address)
 
     def _fail_unannounced(self) -> None:
-        """It is Missing only if every source has shown that it lacks the item."""
+        """Fails the fetches of items that no source has announced in time.
+
+        The error is Missing if every source is up and so has shown that it lacks the item.
+        Otherwise the error is Unavailable.
+        """
         is_sure = all(presence is Presence.UP for presence in self._presence.values())
         doubted, limit_s = ItemSet(), max(TIMING.link_deadline_s, self._scheduler.link.queue_s())
         for series in self._awaited.series:
@@ -314,10 +326,10 @@ class Fetcher(Wants[T]):
         for series, source in product(doubted.series, self._subscriptions):
             self.send(source, Stalled(series, pack(doubted[series])))
 
-    # Requests.
+    # These methods send requests.
 
     def place_standing_requests(self, series: Series, ranges: int, stores: list[str]) -> None:
-        if self._was_paused():  # It has yet to read what the other relays have brought in since.
+        if self._was_paused():  # The other relays' latest announcements are still unread.
             return
         for store, bits in self._scheduler.link.place_standing_requests(series, ranges, stores):
             self.send(store, StandingRequest(series, pack(bits)))
@@ -327,7 +339,7 @@ class Fetcher(Wants[T]):
         self.changes.announce()
 
     def _dispatch_soon(self) -> None:
-        """Once for all the events of one turn of the loop."""
+        """Schedules one dispatch for all the events of this turn of the event loop."""
         if not self._is_dispatch_due:
             self._is_dispatch_due = True
             asyncio.get_running_loop().call_soon(self._dispatch)
@@ -344,12 +356,12 @@ class Fetcher(Wants[T]):
             logger.debug("requesting %s from %s", item, address)
             self.send(address, Request(*locate(item)))
 
-    # Replies.
+    # These methods receive replies.
 
     async def _listen(self, address: str, subscription: Subscription) -> None:
         try:
             await self._read_messages(address, subscription)
-        except Unavailable:  # What has arrived whole needn't be sent again.
+        except Unavailable:  # Finish checking complete replies, so that they need not be resent.
             await subscription.reports.until(lambda: not subscription.replies)
             raise
         finally:
@@ -390,7 +402,7 @@ class Fetcher(Wants[T]):
                     case Note():
                         self.on_note(address, message)
                 await turns.step()
-            subscription.framed_bytes -= pending_bytes  # Those count for the replies to come.
+            subscription.framed_bytes -= pending_bytes  # These bytes belong to later replies.
             if not subscription.reply:
                 subscription.arriving_since_s = math.inf
             if address in self._presence:
@@ -400,7 +412,7 @@ class Fetcher(Wants[T]):
     async def _take_replies(
         self, address: str, subscription: Subscription, pack: list[Block] | list[Refusal]
     ) -> None:
-        """Takes one refusal, one block, or the blocks of a pack."""
+        """Handles one refusal, one block, or the blocks of a pack."""
         first = pack[0]
         items = [first.series.item_at(message.position) for message in pack]
         unreported = (it for reply in subscription.replies for it in reply.items)
@@ -448,7 +460,10 @@ class Fetcher(Wants[T]):
         subscription.replies.append(Reply([*pack], checks, size_bytes, since_s, self.clock_s()))
 
     def _report(self, address: str, subscription: Subscription) -> None:
-        """Checks end in any order, but the scheduler times each reply from the one before it."""
+        """Reports the checked replies to the scheduler, in their order of arrival.
+
+        Checks finish in any order, but the scheduler times each reply from the previous reply.
+        """
         replies = subscription.replies
         try:
             while replies and all(check.done() for check in replies[0].checks.values()):

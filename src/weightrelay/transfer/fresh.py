@@ -1,7 +1,8 @@
-"""The pieces that a store has just written, kept in memory for those who are about to ask for them.
+"""This module caches in memory the pieces that a store has just written.
 
-They ask for a whole delta within a second or two. Each read from the disk would wait for a thread
-behind the writes of that delta, hash the piece again, and then wait for the node's busy loop.
+Subscribers request a whole delta within a second or two. Without the cache, each read would queue
+for a thread behind that delta's writes, hash the piece again, and then wait for the busy event
+loop.
 """
 
 import asyncio
@@ -25,7 +26,7 @@ class Fresh:
         self._size_bytes = 0
 
     def put(self, item: Item, data: bytes | memoryview, readers: int = 1) -> None:
-        """It is kept until that many have read it, if there is room and they are quick."""
+        """Caches an item until it has been read `readers` times or times out, if there is room."""
         if readers and item not in self._items and self._size_bytes + len(data) <= _MOST_BYTES:
             self._items[item], self._readers[item] = data, readers
             self._size_bytes += len(data)

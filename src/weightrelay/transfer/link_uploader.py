@@ -1,4 +1,4 @@
-"""A store as the source of the relays, which are across the link."""
+"""This module is a store's upload side towards the relays, which are across the link."""
 
 import asyncio
 from collections.abc import Callable
@@ -31,52 +31,61 @@ from weightrelay.transfer.tcp import Counts, warn_if_small
 from weightrelay.transfer.throttle import Throttle
 from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 
-# What a store's announcements of a compaction may cost a relay's link, on average, in each batch.
+# This is the average budget, in each batch to one relay, for announcing a compaction's pieces.
 _COMPACTION_BYTES_PER_BATCH = 200
-# A relay needs an announcement of the pieces that no standing request covers. So a store sends one
-# early once they are this large together. Those of three stores then cost the link 0.3% at most.
+# A relay needs an announcement of the pieces that no standing request covers. So a store announces
+# early once those pieces add up to this size. The announcements of three stores then cost at most
+# 0.3% of the link.
 _PROMPT_BYTES, _PROMPT_BYTES_PER_POSITION = 256 << 10, 256
-# A sound link loses far less than this share. It is judged once it has carried this much.
+# A healthy link retransmits far less than this share, measured over at least this many bytes.
 _CONGESTED_SHARE, _JUDGED_BYTES = 0.02, 1 << 20
-_JUDGED_US = 3_000_000  # for which it has been busy, likewise. Buffers take a while to grow.
+# Socket buffers take a while to grow, so they are judged only after this much busy time.
+_JUDGED_US = 3_000_000
 
 
 @dataclass
 class _Listener:
-    """A relay that has said which one it is."""
+    """This is a relay that has identified itself."""
 
     address: str
-    told: dict[str, list[Announcement]]  # of each other relay of its region
+    told: dict[str, list[Announcement]]  # This is what it was last told about each sibling relay.
 
 
 class LinkUploader(Uploader):
-    """This uploader takes standing requests, and so can announce seldom. It also passes on notes
-    between the relays of a region."""
+    """This uploader accepts standing requests, and so needs to announce only seldom. It also
+    forwards notes between the relays of a region."""
 
-    # Two of the largest deltas. A relay that is further behind connects again, and requests anew.
+    # This allows two of the largest deltas. A relay that is further behind has to reconnect.
     most_owed = 2 * MAX_RANGES
-    # A relay needs one, but many may share an address, and a lost connection lingers.
+    # A relay needs only one connection, but relays may share an address, and lost connections
+    # linger.
     most_per_host = 64
     _batches = 0
 
     def __init__(
         self, held: ItemSet, read: Read, regions: Callable[[], dict[str, str]] = dict
     ) -> None:
-        """`regions` gives that of each relay, by its address."""
+        """Makes an uploader. `regions` returns a map from each relay's address to its region."""
         super().__init__(held, read)
         self._regions = regions
         self._listeners: dict[Subscriber, _Listener] = {}
-        self._notes: dict[str, list[Announcement]] = {}  # the last, even of a relay that has gone
-        self._heard: set[str] = set()  # since the last batch
-        self._unrequested_bytes = 0  # likewise, of the pending version
+        # This is each relay's last note, kept even after that relay disconnects.
+        self._notes: dict[str, list[Announcement]] = {}
+        self._heard: set[str] = set()  # These relays have sent a note since the last batch.
+        # This is the size of the pending version's pieces, uploaded since the last batch, that no
+        # standing request covers.
+        self._unrequested_bytes = 0
 
     def announce_now(self) -> None:
-        """An upload is complete, so its batch has nothing more to wait for. A relay whose store has
-        frozen starts that store's deadline only when it hears this."""
+        """Sends the current batch of announcements at once, because an upload is complete.
+
+        If a relay's store has frozen, the relay starts that store's deadline only when it gets such
+        an announcement from another store.
+        """
         self._send_batch()
 
     def count_standing(self, item: Item) -> int:
-        """The relays that will be sent it as soon as it is held."""
+        """Counts the relays that have a standing request for this item."""
         return sum(item in subscriber.standing for subscriber in self._subscribers)
 
     def note_upload(self, piece: PieceName, size_bytes: int) -> None:
@@ -91,7 +100,7 @@ class LinkUploader(Uploader):
         await super().handle(connection)
 
     def count_leaving(self) -> int:
-        """The connections that are to be made again with a new certificate, and are still open."""
+        """Counts the open connections that must be replaced to use a new certificate."""
         return sum(self._is_leaving(end, it) for it, end in self._subscribers.items())
 
     def announce(self, series: Series) -> None:
@@ -100,7 +109,7 @@ class LinkUploader(Uploader):
         super().announce(series)
 
     async def send_announcements(self) -> None:
-        """It waits first, so that a quick publish costs one batch."""
+        """Sends one batch after a delay, so that a quick publish costs only one batch."""
         await self._changes.until(lambda: self._changed or self._heard)
         await asyncio.sleep(TIMING.announce_s)
         await self._changes.until(self._is_batch_due, TIMING.link_announce_s - TIMING.announce_s)
@@ -115,8 +124,11 @@ class LinkUploader(Uploader):
         return self._unrequested_bytes >= _PROMPT_BYTES + _PROMPT_BYTES_PER_POSITION * positions
 
     def _send_batch(self) -> None:
-        """A large compaction changes a long bitmap for minutes, while no relay is waiting for it.
-        So that skips batches. A relay that does miss a piece asks, and is told at once."""
+        """Sends the changed announcements, but those of a large compaction only in some batches.
+
+        A large compaction changes a long bitmap for minutes, while no relay is waiting for it. A
+        relay that does need a piece reports a stall, and gets the announcement at once.
+        """
         self._batches += 1
         put_off = [
             series
@@ -162,7 +174,10 @@ class LinkUploader(Uploader):
         return subscriber.throttle
 
     def _after_reply(self, connection: Channel, subscriber: Subscriber) -> None:
-        """Only the sender's kernel knows what holds a connection back."""
+        """Checks the connection's TCP counters, and reports congestion or a full window.
+
+        The store does this because only the sender's kernel knows what limits a connection.
+        """
         self._throttle_of(subscriber).note_sending()
         if now_s() - subscriber.looked_at_s < TIMING.tick_s:
             return
@@ -183,7 +198,10 @@ class LinkUploader(Uploader):
         return bool(listener and listener.address == note.relay and note.relay in self._regions())
 
     def _pass_on_notes(self, subscriber: Subscriber, heard: set[str]) -> None:
-        """In batches, and only about items that exist, so that notes can't fill a connection."""
+        """Forwards the notes of a relay's siblings to that relay.
+
+        Notes are batched, and trimmed to items that exist, so that they can't flood a connection.
+        """
         listener, regions = self._listeners[subscriber], self._regions()
         for relay, announcements in self._notes.items():
             if relay == listener.address or regions.get(relay) != regions.get(listener.address, ""):
@@ -196,14 +214,19 @@ class LinkUploader(Uploader):
                 subscriber.send(Note(relay, None))
 
     def _of_what_exists(self, it: Announcement) -> Announcement:
-        """This store may lag a little behind the one that the relay uses."""
+        """Trims an announcement to twice the length of this store's own bitmap. The slack is there
+        because this store may lag behind the store that the relay uses."""
         existing = (1 << 2 * self._held[it.series].bit_length()) - 1
         return Announcement(
             it.series, pack(unpack(it.held) & existing), pack(unpack(it.crossing) & existing)
         )
 
     def _is_leaving(self, connection: Channel, subscriber: Subscriber) -> bool:
-        """The link may not be idle before the old certificate is retired, which resets this."""
+        """Returns whether to end this connection now, even though the link may be busy.
+
+        The link may not become idle before the old certificate is retired, which would reset the
+        connection.
+        """
         return subscriber.is_leaving or connection.is_outdated()
 
     def _fall_due(self, subscriber: Subscriber, series: Series, bits: int) -> None:

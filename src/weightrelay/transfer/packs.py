@@ -1,9 +1,10 @@
-"""Sends the pieces that are waiting on a fast connection as one message, which is a *pack*.
+"""This module batches the pieces queued on a fast connection into one message, called a *pack*.
 
-A node's cost is mostly for each message, whatever its size. But the first piece of a pack is of no
-use until the last has arrived. So a pack holds only pieces that are already requested and held, and
-only as many as its connection has lately carried in 20 ms. On a slow connection, and at the start
-of a transfer, each piece therefore travels alone. journal/packs-on-the-wire.md has the numbers.
+A node's CPU cost is mostly per message, whatever the size. But the first piece of a pack can't be
+used until the last has arrived. So a pack holds only pieces that are already requested and held,
+and only as many as its connection has recently carried in 20 ms. On a slow connection, and at the
+start of a transfer, each piece therefore travels alone. journal/packs-on-the-wire.md has the
+numbers.
 """
 
 import math
@@ -16,14 +17,14 @@ from weightrelay.protocol.announcements import Block, FromSource, locate
 from weightrelay.protocol.timing import TIMING
 
 _SAMPLE_S = 0.1
-# Beyond a short queue, a server's pack may hold one piece for every few that are waiting.
+# Once a server's queue is longer than 64, its pack may hold one piece for every 8 further requests.
 _SHORT_QUEUE, _WAITING_PER_PIECE = 64, 8
-# Between servers, a connection that carries this much in 20 ms sends packs so many times as large.
+# If a connection between servers carries `_FAST_BYTES` in 20 ms, its packs grow by this factor.
 _FAST_BYTES, _FAST_GROWTH = 256 << 10, 5
 
 
 class Allowance:
-    """Works out how large a pack may be, from a count of the bytes that have been acknowledged."""
+    """This class computes the size limit of a pack from the connection's acknowledged bytes."""
 
     def __init__(self) -> None:
         self._counted_bytes, self._counted_at_s = 0, -math.inf
@@ -32,9 +33,10 @@ class Allowance:
     def size_bytes(
         self, count_bytes: Callable[[], int], now_s: float, count_others: Callable[[], int] = int
     ) -> int:
-        """A rest counts as time in which nothing was carried, so the rate is never an old one.
+        """Returns the size limit of the next pack.
 
-        The rate is shared equally with as many other connections as `count_others` returns.
+        Idle time counts towards the rate, so an old rate is never reused. The rate is shared
+        equally with as many other connections as `count_others` returns.
         """
         if (elapsed_s := now_s - self._counted_at_s) >= _SAMPLE_S:
             counted_bytes = count_bytes()
@@ -47,20 +49,21 @@ class Allowance:
 def between_servers(allowed_bytes: int) -> int:
     """Enlarges the packs of a fast connection to a relay or a store, which takes a whole version.
 
-    Its rate may be held down by the cost of its messages, and small packs would keep it there.
+    The cost per message may be what limits that connection's rate, and small packs would keep the
+    rate low.
     """
     growth = _FAST_GROWTH if allowed_bytes >= _FAST_BYTES else 1
     return min(growth * allowed_bytes, MAX_PACK_BYTES)
 
 
 class OpenPack:
-    """Gathers the blocks that a source is about to send in one frame."""
+    """This class gathers the blocks that a source is about to send in one frame."""
 
     def __init__(
         self, send: Callable[[list[Block]], Awaitable[None]], room_bytes: int, now_s: float
     ) -> None:
         self._send, self._room_bytes = send, room_bytes
-        # A slow disk must not hold up what has been read.
+        # A slow disk must not delay the blocks that have already been read.
         self._closes_at_s = now_s + TIMING.pack_s
         self._blocks: list[Block] = []
         self._size_bytes = 0
@@ -74,10 +77,10 @@ class OpenPack:
         return MAX_PACK_PIECES - len(self._blocks)
 
     def widen_for(self, waiting: int, now_s: float) -> None:
-        """Makes room for a share of a long queue, in pieces like the one that has been read.
+        """Enlarges the pack in proportion to a long queue, and extends its closing time.
 
-        On a busy server each read waits long for its thread. The pack would be closed by then, the
-        connection would carry one piece for each such wait, and that rate would allow no more.
+        On a busy server each read waits long for its thread. The pack would have closed by then, so
+        the connection would carry one piece per wait, and that low rate would keep packs small.
         """
         if (count := (waiting - _SHORT_QUEUE) // _WAITING_PER_PIECE) > 0:
             wide_bytes = min((1 + count) * self._size_bytes, MAX_PACK_BYTES)
@@ -100,8 +103,8 @@ class OpenPack:
         return True
 
     async def add_data(self, item: Item, data: memoryview, *, is_last: bool = True) -> None:
-        """The pack is sent early if the data can't join it."""
-        for start in range(0, len(data), MAX_PIECE_BYTES):  # A manifest may be longer.
+        """Adds data to the pack, after sending the earlier blocks if the data doesn't fit."""
+        for start in range(0, len(data), MAX_PIECE_BYTES):  # A manifest may need several blocks.
             stop = start + MAX_PIECE_BYTES
             block = Block(*locate(item), data[start:stop], is_last and stop >= len(data))
             if self._blocks and not self._fits(block):
@@ -122,7 +125,7 @@ class OpenPack:
 
 
 def in_packs(frame: list[FromSource]) -> Iterator[FromSource | list[Block]]:
-    """Gives a frame's messages in their order, with the blocks gathered into packs."""
+    """Yields a frame's messages in order, with the blocks gathered into packs."""
     pack: list[Block] = []
     for message in frame:
         if pack and not (isinstance(message, Block) and _may_join(pack, message)):
@@ -137,7 +140,8 @@ def in_packs(frame: list[FromSource]) -> Iterator[FromSource | list[Block]]:
 
 
 def _may_join(pack: list[Block], block: Block) -> bool:
-    """Only the last blocks of pieces of one series share a pack. A manifest travels alone."""
+    """Returns whether a block may join a pack. Only final blocks of one series' pieces share a
+    pack, and a manifest travels alone."""
     first = pack[0]
     are_pieces = all(it.is_last and it.position for it in (first, block))
     return are_pieces and block.series == first.series and len(pack) < MAX_PACK_PIECES

@@ -1,7 +1,7 @@
-"""Reads or codes large pieces while those that were requested before them are being sent.
+"""This module reads or encodes large pieces ahead, while earlier replies are being sent.
 
-A connection answers one request at a time. A keyframe's piece takes longer to get ready than to
-send, so without this a new worker's connection is mostly idle. See journal/joins.md.
+A connection answers one request at a time, and a keyframe's piece takes longer to prepare than to
+send. Without read-ahead, a new worker's connection would be mostly idle. See journal/joins.md.
 """
 
 import asyncio
@@ -13,7 +13,7 @@ from weightrelay.protocol.timing import TIMING
 from weightrelay.runtime.tasks import mark_seen
 from weightrelay.transfer.uploader import Read
 
-_MOST_PREPARED = 8  # for all connections together
+_MOST_PREPARED = 8  # This limit is for all connections together.
 
 _Blocks = list[tuple[memoryview, bool]]
 
@@ -24,12 +24,12 @@ class ReadAhead:
         self._prepared: dict[Item, asyncio.Task[_Blocks]] = {}
 
     def prepare(self, item: Item) -> None:
-        """For `Uploader.on_request`."""
+        """Starts reading a slow item in the background. This is for `Uploader.on_request`."""
         has_room = len(self._prepared) < _MOST_PREPARED
         if has_room and item not in self._prepared and self._is_slow(item):
             self._prepared[item] = task = asyncio.create_task(self._read_whole(item))
             task.add_done_callback(mark_seen)
-            # Its subscriber may freeze, or leave.
+            # Drop the result after a while, since the subscriber may freeze or disconnect.
             asyncio.get_running_loop().call_later(TIMING.stall_s, self._prepared.pop, item, None)
 
     async def read(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:

@@ -1,4 +1,4 @@
-"""One connection of a `Fetcher`: what is to be sent, what has arrived, and the limits on both."""
+"""This module holds the state of one connection of a `Fetcher`, and the limits on its queues."""
 
 import asyncio
 import math
@@ -18,21 +18,21 @@ from weightrelay.protocol.announcements import (
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.waiting import Notifier
 
-_MAX_ANNOUNCED_BYTES = 16 << 20  # by one source: thousands of versions
+_MAX_ANNOUNCED_BYTES = 16 << 20  # This limit for one source allows thousands of versions.
 _BYTES_PER_SERIES = 500
-# A connection is read on while this much that has come on it is being checked and written.
+# For backpressure, a connection isn't read while this many replies or bytes are being checked.
 _MOST_CHECKS, _MOST_CHECKED_BYTES = 16, 32 << 20
-# A snapshot piece is checked by decoding it, so that would keep only three threads busy.
+# A snapshot piece is checked by decoding it, so the limit above would occupy only three threads.
 _MOST_CHECKED_IN_REGION_BYTES = 128 << 20
 
 
 class Reply(NamedTuple):
-    """An item, a pack or a refusal that has arrived, and that the scheduler has yet to hear of."""
+    """This is a received item, pack or refusal that the scheduler has not been told of yet."""
 
     items: list[Item]
-    checks: dict[Item, asyncio.Future[Any]]  # empty if it is a refusal
+    checks: dict[Item, asyncio.Future[Any]]  # This is empty for a refusal.
     size_bytes: int = 0
-    since_s: float = math.inf  # see `arriving_since_s`
+    since_s: float = math.inf  # See `Subscription.arriving_since_s`.
     arrived_s: float = math.inf
 
 
@@ -44,16 +44,21 @@ class Subscription:
     outbox: list[FromSubscriber]
     pinged_at_s: float = field(default_factory=now_s)
     has_work: asyncio.Event = field(default_factory=asyncio.Event)
-    given_up: asyncio.Future[Exception] = field(default_factory=asyncio.Future)  # why it is to end
-    arrived_bytes: int = 0  # on the connection, when they were last counted
-    framed_bytes: int = 0  # likewise, when the last whole frame was read
-    credited_bytes: int = 0  # that the scheduler has been told of, for the present reply
-    announced_bytes: dict[int, tuple[Series, int]] = field(default_factory=dict)  # by its hash
+    # This is set to the error that ends the subscription.
+    given_up: asyncio.Future[Exception] = field(default_factory=asyncio.Future)
+    arrived_bytes: int = 0  # This is the connection's byte count when it was last read.
+    framed_bytes: int = 0  # This is the byte count at the end of the last whole frame.
+    credited_bytes: int = 0  # The scheduler has been told of this much of the current reply.
+    # This holds each announcement's size, keyed by the hash of its series.
+    announced_bytes: dict[int, tuple[Series, int]] = field(default_factory=dict)
     all_announced_bytes: int = 0
-    reply: bytearray | memoryview = field(default_factory=bytearray)  # its blocks so far
-    arriving_since_s: float = math.inf  # over the link: when a tick first saw a part of it
-    replies: deque[Reply] = field(default_factory=deque)  # in the order that they came
-    reports: Notifier = field(default_factory=Notifier)  # of those, to the scheduler
+    # This holds the current reply's blocks so far.
+    reply: bytearray | memoryview = field(default_factory=bytearray)
+    # On the link, this is when a tick first saw a part of the current reply.
+    arriving_since_s: float = math.inf
+    replies: deque[Reply] = field(default_factory=deque)  # These are in order of arrival.
+    # This fires when replies have been reported to the scheduler.
+    reports: Notifier = field(default_factory=Notifier)
     is_across_link: bool = False
     may_ask_to_leave: bool = False
 
@@ -65,7 +70,11 @@ class Subscription:
             give_up(self, "it does not read what it is sent")
 
     def count_announced(self, message: Announcement) -> None:
-        """Series that were made up to have one hash would turn every dict of them into a list."""
+        """Counts an announcement against the source's limit, and raises Corrupt on abuse.
+
+        Series with colliding hashes are refused, since they would make every dict lookup linear
+        (hash flooding).
+        """
         key = hash(message.series)
         series, size_bytes = self.announced_bytes.pop(key, (message.series, 0))
         if series != message.series:
@@ -86,7 +95,7 @@ class Subscription:
         return bool(self.reply) or self.channel.arrived_bytes() > self.framed_bytes
 
     def add_block(self, data: memoryview) -> None:
-        """A piece usually comes as one, and is then never copied."""
+        """Appends a block to the reply. A piece usually comes as one block, and isn't copied."""
         if not self.reply:
             self.reply = data
         elif isinstance(self.reply, bytearray):

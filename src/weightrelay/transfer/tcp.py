@@ -1,4 +1,4 @@
-"""What the kernel has counted on a channel's connections, and whether its buffers are too small."""
+"""This module reads the kernel's TCP counters, and checks that socket buffers are large enough."""
 
 import contextlib
 import socket
@@ -12,32 +12,32 @@ from typing import NamedTuple
 from weightrelay.net.pump import moved_bytes
 from weightrelay.runtime.logging import logger
 
-BUFFER_BYTES = 128 << 20  # what docs/configuration.md asks for
+BUFFER_BYTES = 128 << 20  # This is the size that docs/configuration.md recommends.
 
-# From Linux's `tcp_info`: rcv_mss, data_segs_in, busy_time, rwnd_limited, sndbuf_limited,
-# bytes_sent and bytes_retrans.
+# These fields of Linux's `tcp_info` are rcv_mss, data_segs_in, busy_time, rwnd_limited,
+# sndbuf_limited, bytes_sent and bytes_retrans.
 _INFO = struct.Struct("=20xI128xI12xQQQ8xQQ")
-# Likewise: snd_mss, unacked, rtt, notsent_bytes, min_rtt, delivered and bytes_retrans.
+# These are snd_mss, unacked, rtt, notsent_bytes, min_rtt, delivered and bytes_retrans.
 _FLIGHT = struct.Struct("=16xI4xI40xI72xII40xI12xQ")
-# Likewise: ca_state and snd_cwnd.
+# These are ca_state and snd_cwnd.
 _WINDOW = struct.Struct("=xB78xI")
 _RECOVERY, _PROBING_PACKETS = 3, 4
 
 
 class Flight(NamedTuple):
-    """The sending side of one connection. It is all zeros if the kernel doesn't say."""
+    """This describes a connection's sending side. It is all zeros if the kernel reports nothing."""
 
-    delivered_bytes: int = 0  # in whole packets, even those that wait behind a lost one
+    delivered_bytes: int = 0  # This counts whole packets, even those queued behind a lost one.
     resent_bytes: int = 0
     round_trip_s: float = 0.0
     least_round_trip_s: float = 0.0
-    has_backlog: bool = False  # of bytes that it has yet to send
+    has_backlog: bool = False  # This is true if some bytes are still unsent.
     is_idle: bool = True
 
     @classmethod
     def of(cls, sockets: Iterable[socket.socket]) -> "Flight":
         for plain in sockets:
-            with contextlib.suppress(OSError, ValueError):  # It may just have been closed.
+            with contextlib.suppress(OSError, ValueError):  # The socket may just have been closed.
                 info = plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _FLIGHT.size)
                 packet_bytes, unacked, rtt_us, unsent, least_us, packets, resent = _FLIGHT.unpack(
                     info.ljust(_FLIGHT.size, b"\0")
@@ -48,10 +48,10 @@ class Flight(NamedTuple):
 
 
 class Counts(NamedTuple):
-    received_bytes: int = 0  # in whole packets, even those that wait behind a lost one
-    busy_us: int = 0  # for which there was something to send,
-    window_full_us: int = 0  # and the other end's buffer held it back,
-    buffer_full_us: int = 0  # or this end's
+    received_bytes: int = 0  # This counts whole packets, even those queued behind a lost one.
+    busy_us: int = 0  # For this long there was data to send.
+    window_full_us: int = 0  # For this long the receive window limited the sending.
+    buffer_full_us: int = 0  # For this long the send buffer limited the sending.
     sent_bytes: int = 0
     resent_bytes: int = 0
 
@@ -59,7 +59,7 @@ class Counts(NamedTuple):
     def of(cls, sockets: Iterable[socket.socket]) -> "Counts":
         rows = []
         for plain in sockets:
-            with contextlib.suppress(OSError, ValueError):  # It may just have been closed.
+            with contextlib.suppress(OSError, ValueError):  # The socket may just have been closed.
                 info = plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _INFO.size)
                 packet_bytes, packets, *rest = _INFO.unpack(info.ljust(_INFO.size, b"\0"))
                 # A channel begins with a greeting, so zero means that this kernel doesn't count.
@@ -71,15 +71,17 @@ class Counts(NamedTuple):
 
 
 def restart_congestion_control(sockets: Iterable[socket.socket]) -> None:
-    """Every 10 s BBR all but stops for two round trips, to time the empty link, and the other
-    connections can't make that up under their caps. This puts it off for 10 s, and has BBR forget
-    any rate that it took from a slow trainer. Without a cap it would begin with a burst.
+    """Restarts BBR on these sockets, to postpone its next pause (PROBE_RTT) by 10 s.
 
-    BBR is left alone while it has shrunk the window for that timing, or for a loss. A restart would
-    forget the window that it means to restore, and slow start would then take over a second.
+    Every 10 s BBR almost stops for two round trips, to time the empty link, and the other
+    connections can't make up for that under their rate limits. A restart also makes BBR forget any
+    rate that it learned from a slow trainer. Without a rate limit, it would restart with a burst.
+
+    BBR is left alone while it has shrunk its window for PROBE_RTT or after a loss. A restart would
+    forget the window that BBR means to restore, and slow start would then take over a second.
     """
     for plain in sockets:
-        with contextlib.suppress(OSError):  # It may just have been closed.
+        with contextlib.suppress(OSError):  # The socket may just have been closed.
             info = plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _WINDOW.size)
             state, window_packets = _WINDOW.unpack(info.ljust(_WINDOW.size, b"\0"))
             if state >= _RECOVERY or window_packets <= _PROBING_PACKETS:
@@ -96,10 +98,13 @@ def has_large_buffers() -> bool:
     return False
 
 
-@cache  # Once for each setting is enough.
+@cache  # This warns only once for each setting.
 def warn_if_small(setting: str) -> None:
-    """For `tcp_wmem` or `tcp_rmem`, once that buffer has held the link back. If it is as large as
-    is advised, it was a busy node that did so."""
+    """Warns if the sysctl `tcp_wmem` or `tcp_rmem` is below the recommended size.
+
+    Call this after that buffer has limited the link. If the buffer is large enough, the cause was a
+    busy node instead.
+    """
     with contextlib.suppress(OSError):
         least, usual, most = Path("/proc/sys/net/ipv4", setting).read_text().split()
         if int(most) < BUFFER_BYTES:

@@ -1,7 +1,7 @@
-"""Sets how fast a store sends on one connection over the link, and warms that connection up.
+"""This module rate-limits one of a store's connections over the link, and warms it up.
 
-The rate is the relay's pace (`protocol/pacing.py`), or a ramp's while there is none
-(`protocol/ramp.py`). journal/pacing.md has the measurements.
+The relay sets the rate limit, or *pace* (`protocol/pacing.py`). While the relay has set none, a
+ramp sets it (`protocol/ramp.py`). journal/pacing.md has the measurements.
 """
 
 import asyncio
@@ -34,9 +34,9 @@ class Throttle:
     def warm_up(self, is_wanted: Callable[[], bool]) -> None:
         """Sends padding once, so that the first delta need not wait for TCP's slow start.
 
-        The window doubles in each round trip, so its first 9 doublings take most of that time and
-        carry few bytes. BBR keeps the window through any rest. The padding ends as soon as
-        `is_wanted` is false, and only a host that is set up for a fast link sends any.
+        The window doubles in each round trip, so its first 9 doublings take most of the time and
+        carry few bytes. BBR keeps the window while idle. The padding ends as soon as `is_wanted`
+        returns false, and only a host that is set up for a fast link sends any.
         """
         round_trip_s = Flight.of(self._connection.sockets).least_round_trip_s
         if not self._warming and round_trip_s >= _LEAST_ROUND_TRIP_S and has_large_buffers():
@@ -45,7 +45,7 @@ class Throttle:
             self._warming.add_done_callback(mark_seen)
 
     def set_pace(self, bytes_per_s: float | None) -> None:
-        """Follows the relay's pace. With None, it ramps up from the last one."""
+        """Applies the relay's rate limit. With None, the rate ramps up from the last limit."""
         if bytes_per_s is not None:
             self._ramp = None
             self._connection.set_pace(bytes_per_s)
@@ -56,14 +56,14 @@ class Throttle:
         self._pace = bytes_per_s
 
     def begin_delta(self) -> None:
-        """Keeps BBR from pausing in mid-delta, wherever a limit makes its restart harmless."""
+        """Restarts BBR so that it won't pause in mid-delta, if a limit makes a restart harmless."""
         self.note_sending()
         if self._pace is not None or self._has_only_warmed_up:
             restart_congestion_control(self._connection.sockets)
         self._has_only_warmed_up = False
 
     def note_sending(self) -> None:
-        """Has the ramp follow the connection until all that was sent has been acknowledged."""
+        """Starts sampling the connection for the ramp, until all sent bytes are acknowledged."""
         if self._pace is None and not self._is_sampling:
             self._sample()
 

@@ -1,4 +1,4 @@
-"""A node as a source: it announces what it holds to its subscribers, and answers their requests."""
+"""This module is a node's upload side. It announces items to subscribers, and answers requests."""
 
 import asyncio
 import contextlib
@@ -43,40 +43,42 @@ from weightrelay.transfer.packs import Allowance, OpenPack, between_servers
 from weightrelay.transfer.tcp import Counts
 from weightrelay.transfer.throttle import Throttle
 
-# Gives an item's bytes a block at a time, each with whether it is the last. It raises if the item
-# is no longer held.
+# A `Read` yields an item's blocks, each with a flag that marks the last. It raises if the item is
+# no longer held.
 Read = Callable[[Item], AsyncGenerator[tuple[memoryview, bool], None]]
-# Gives the first few of these pieces whole, at less cost than a `Read` of each. It stops when they
-# have taken about so many bytes, or at one that it can't give.
+# A `ReadMore` returns the first few of these pieces whole, more cheaply than a `Read` of each. It
+# stops at about the given number of bytes, or at the first piece that it can't read.
 ReadMore = Callable[[Sequence[Item], int], Awaitable[list[memoryview]]]
 
-# An announcement is a whole bitmap, which has 49 kB at 1 TB. Batches are spaced so that a relay
-# with hundreds of workers makes about this much of them, for a tenth of its event loop's time.
+# An announcement is a whole bitmap, of 49 kB at 1 TB. Batches are spaced to keep announcements to
+# this rate, which costs a relay with hundreds of workers a tenth of its event loop's time.
 _ANNOUNCED_BYTES_PER_S = 40e6
-# A store looks for congestion, and for a new certificate, only between such rows of packs.
+# A run of packs is limited because a store checks for congestion, and for a new certificate, only
+# between runs.
 _LONG_QUEUE, _MOST_PACKS_IN_A_ROW = 256, 4
 
 
 class Subscriber:
-    """What is waiting to be sent on one connection."""
+    """This class holds what is waiting to be sent on one connection."""
 
     def __init__(self, host: str = "", turns: Turns | None = None) -> None:
-        self.host = host  # that the connection comes from
-        self.turns = turns or Turns()  # shared by all connections from there
-        self.announced: dict[Series, Announcement] = {}  # the latest for each series
-        # A later message replaces an earlier one of its kind, which bounds this.
+        self.host = host  # The connection comes from this host.
+        self.turns = turns or Turns()  # All connections from that host share these turns.
+        self.announced: dict[Series, Announcement] = {}  # This holds the latest for each series.
+        # A later message replaces an earlier message of the same kind, which bounds the outbox.
         self.outbox: dict[object, FromSource] = {}
-        self.deltas, self.snapshots = deque[Item](), deque[Item]()  # as they were requested
+        # These queues are in order of request.
+        self.deltas, self.snapshots = deque[Item](), deque[Item]()
         self.has_work = asyncio.Event()
-        self.has_news = asyncio.Event()  # in the outbox
+        self.has_news = asyncio.Event()  # This is set when the outbox gets a message.
         self.allowance = Allowance()
         self.counted_bytes = 0
-        self.unacknowledged_bytes = 0  # of blocks, as of the last count
+        self.unacknowledged_bytes = 0  # This covers only blocks, as of the last count.
         self.has_pinged = self.is_leaving = self.is_sending = False
-        self.standing = ItemSet()  # what is to be sent as soon as it is held
-        self.at_last_look = self.at_last_verdict = Counts()  # see `LinkUploader._after_reply`
+        self.standing = ItemSet()  # These items are to be sent as soon as they are held.
+        self.at_last_look = self.at_last_verdict = Counts()  # See `LinkUploader._after_reply`.
         self.looked_at_s = -math.inf
-        self.throttle: Throttle | None = None  # see `LinkUploader._throttle_of`
+        self.throttle: Throttle | None = None  # See `LinkUploader._throttle_of`.
 
     @property
     def owed(self) -> int:
@@ -94,7 +96,8 @@ class Subscriber:
 
     def enqueue(self, items: Iterable[Item]) -> None:
         for item in items:
-            # A manifest comes last, but a keyframe can't be built without it.
+            # A manifest is published last, but jumps the queue since a keyframe can't be built
+            # without it.
             if isinstance(item, Attempt):
                 self.deltas.appendleft(item)
             else:
@@ -102,38 +105,42 @@ class Subscriber:
             self.has_work.set()
 
     def take_standing(self, series: Series, bits: int) -> None:
-        """Those of these items that stand requested are to be answered now."""
+        """Queues replies for those of these items that a standing request covers."""
         if bits := bits & self.standing[series]:
             self.standing[series] ^= bits
             self.enqueue(series.items(bits))
 
     def take_outbox(self) -> list[FromSource]:
-        """As much as fits in a frame, beside one reply."""
+        """Removes and returns as many messages as fit in a frame beside one reply."""
         topics = list(islice(self.outbox, MAX_FRAME_MESSAGES - 1))
         return [self.outbox.pop(topic) for topic in topics]
 
 
 class Uploader:
-    """It announces everything to everyone. A subclass may show each subscriber less."""
+    """This class announces every item to every subscriber. A subclass may show a subscriber
+    less."""
 
-    heartbeat_s = TIMING.heartbeat_s  # the longest that its subscribers leave between two
+    heartbeat_s = TIMING.heartbeat_s  # This is the longest interval between a subscriber's pings.
     most_owed = MOST_OWED_IN_REGION
     most_per_host = MAX_WORKERS
 
     def __init__(self, held: ItemSet, read: Read, crossing: ItemSet | None = None) -> None:
         self._held = held
-        self.crossing = crossing or ItemSet()  # what a relay has requested over the link
+        self.crossing = crossing or ItemSet()  # A relay has requested these items over the link.
         self._read = read
         self._subscribers: dict[Subscriber, Channel] = {}
-        self._changed: dict[Series, None] = {}  # since the last batch of announcements
+        # These series have changed since the last batch of announcements.
+        self._changed: dict[Series, None] = {}
         self._changes = Notifier()
         self._heard_at_s = -math.inf
         self._sent_bytes = 0
         self._pending_version: PendingVersion | None = None
-        # While this raises, subscribers are turned away, and so take this node to be down.
+        # While this callback raises, subscribers are rejected, and so treat this node as down.
         self.check_is_of_use: Callable[[], None] = lambda: None
-        self.on_request: Callable[[Item], None] = lambda _: None  # It may be read much later.
-        self.read_more: ReadMore | None = None  # A server's subscribers are shown everything.
+        # This is called when a request arrives, which may be long before the item is read.
+        self.on_request: Callable[[Item], None] = lambda _: None
+        # Only a server that shows its subscribers everything may set this.
+        self.read_more: ReadMore | None = None
         self.on_fitness: Callable[[Fitness], None] = lambda _: None
         held.listeners.append(self.announce)
         self.crossing.listeners.append(self.announce)
@@ -143,15 +150,16 @@ class Uploader:
         self._changes.announce()
 
     def count_settled(self) -> int:
-        """The subscribers that have stayed for a heartbeat, and so know that this node is up."""
+        """Counts the subscribers that have sent a heartbeat, and so know that this node is up."""
         return sum(subscriber.has_pinged for subscriber in self._subscribers)
 
     def hears_anyone(self) -> bool:
-        """A connection outlasts a cut by many seconds, but its heartbeats don't."""
+        """Returns whether any subscriber has sent a message recently. An open connection proves
+        nothing, because it outlasts a partition by many seconds."""
         return now_s() - self._heard_at_s < self.heartbeat_s + TIMING.link_deadline_s
 
     def count_sent_bytes(self) -> int:
-        """In all, as far as subscribers have acknowledged them."""
+        """Returns the total of the bytes that subscribers have acknowledged."""
         for subscriber, connection in self._subscribers.items():
             new_bytes = max(0, connection.delivered_bytes() - subscriber.counted_bytes)
             subscriber.counted_bytes += new_bytes
@@ -160,7 +168,11 @@ class Uploader:
         return self._sent_bytes
 
     def has_backlog(self) -> bool:
-        """As of the last count of the bytes sent. One alone may be slow itself."""
+        """Returns whether sent blocks were unacknowledged at the last `count_sent_bytes`.
+
+        One lagging subscriber among several doesn't count, since that subscriber may be the slow
+        end.
+        """
         behind = sum(bool(it.unacknowledged_bytes) for it in self._subscribers)
         return behind > (len(self._subscribers) > 1)
 
@@ -173,7 +185,7 @@ class Uploader:
             subscriber.send(message)
 
     async def send_announcements(self) -> None:
-        """Sends one batch. The first after a quiet spell goes at once."""
+        """Sends one batch of announcements. The first batch after an idle period goes at once."""
         await self._changes.until(lambda: self._changed)
         size_bytes = sum(self._held[it].bit_length() for it in self._changed) // 8
         pause_s = size_bytes * len(self._subscribers) / _ANNOUNCED_BYTES_PER_S
@@ -192,7 +204,7 @@ class Uploader:
         self._subscribers[subscriber] = connection
         try:
             self._announce_all_to(subscriber)
-            # So even an empty node says something.
+            # Even an empty node must send something, so that the subscriber sees that it is up.
             subscriber.send(self._pending_version or Ping())
             with contextlib.suppress(WeightRelayError, TimeoutError):
                 await gather_or_cancel(
@@ -204,7 +216,7 @@ class Uploader:
             del self._subscribers[subscriber]
             self._on_leave(subscriber)
 
-    # For subclasses.
+    # Subclasses override these hooks.
 
     def _check_may_subscribe(self) -> None:
         self.check_is_of_use()
@@ -231,7 +243,7 @@ class Uploader:
         size_bytes = subscriber.allowance.size_bytes(connection.delivered_bytes, now_s())
         return between_servers(size_bytes) if self.read_more else size_bytes
 
-    # Announcing.
+    # These methods send announcements.
 
     def _send_batch(self) -> None:
         changed, self._changed = self._changed, {}
@@ -253,7 +265,7 @@ class Uploader:
         if announcement != nothing:
             subscriber.announced[series] = announcement
 
-    # One connection.
+    # These methods serve one connection.
 
     async def _listen(self, connection: Channel, subscriber: Subscriber) -> None:
         while True:
@@ -311,7 +323,7 @@ class Uploader:
                 if shown >> position & 1:
                     blocks = await reads.enter_async_context(contextlib.aclosing(self._read(item)))
                     is_read = await pack.add(item, blocks)
-                else:  # It has been choked since.
+                else:  # The subscriber has been choked since it made the request.
                     self._announce_to(subscriber, series)
                     is_read = False
                 if is_read and self.read_more:
@@ -329,7 +341,7 @@ class Uploader:
 
 
 async def _add_more(pack: OpenPack, series: Series, queue: deque[Item], read: ReadMore) -> None:
-    """Fills the pack. From a long queue it sends further packs too, which need no first read."""
+    """Fills and sends the pack. If the queue is long, a few more packs follow at once."""
 
     def is_of_series(item: Item) -> bool:
         return isinstance(item, PieceName) and (item.attempt, item.compacted) == series
@@ -338,7 +350,7 @@ async def _add_more(pack: OpenPack, series: Series, queue: deque[Item], read: Re
         items = [*takewhile(is_of_series, islice(queue, pack.room_count))]
         found = await read(items, pack.room_bytes) if items else []
         for item, data in zip(items, found, strict=False):
-            queue.remove(item)  # A manifest may have been put in front of it meanwhile.
+            queue.remove(item)  # A manifest may have jumped ahead of the item meanwhile.
             await pack.add_data(item, data)
         await pack.send()
         if not found or len(queue) < _LONG_QUEUE:
@@ -355,14 +367,17 @@ async def _send_blocks(connection: Channel, subscriber: Subscriber, blocks: list
 
 
 async def _send_outbox(connection: Channel, subscriber: Subscriber) -> None:
-    """Always ahead, or an old announcement could arrive after a newer one."""
+    """Sends the outbox with priority. If only some sends had priority, an old announcement could
+    arrive after a newer one."""
     if subscriber.outbox:
         await connection.send_ahead(subscriber.take_outbox())
 
 
 async def _overtake(connection: Channel, subscriber: Subscriber) -> None:
-    """Heartbeats and announcements don't wait for a piece on a slow link. They do wait for a hung
-    disk, so that the subscriber takes this node to be down."""
+    """Sends heartbeats and announcements ahead of a piece that is being sent on a slow link.
+
+    They do wait behind a read from a hung disk, so that the subscriber treats this node as down.
+    """
     while True:
         await subscriber.has_news.wait()
         await subscriber.turns.step()
@@ -379,5 +394,5 @@ async def read_no_more(_items: Sequence[Item], _room_bytes: int) -> list[memoryv
 async def in_blocks(
     data: bytes | bytearray | memoryview,
 ) -> AsyncGenerator[tuple[memoryview, bool], None]:
-    """For a `Read` of an item that is in memory."""
+    """Yields an item that is in memory as a single block, for a `Read`."""
     yield memoryview(data), True

@@ -1,4 +1,4 @@
-"""Tracks which items a node awaits or prefetches, and wakes their callers as the items arrive.
+"""This module tracks the items that a node awaits or prefetches, and wakes callers on arrival.
 
 `fetcher.py` adds the connections to the sources.
 """
@@ -29,26 +29,28 @@ class Wants(ABC, Generic[T]):
         self._awaited = ItemSet()
         self._waiters: dict[Item, _Waiters[T]] = {}
         self._prefetched = ItemSet()
-        self._arrived = ItemSet()  # of those. The scheduler knows, so it needn't be told again.
+        # These prefetched items have arrived. The scheduler knows that, and need not be told again.
+        self._arrived = ItemSet()
         self._is_prefetching = True
-        self._grown: dict[Series, None] = {}  # More of these is awaited than the scheduler knows.
+        # These series have newly awaited items that the scheduler has not been told of yet.
+        self._grown: dict[Series, None] = {}
 
     @abstractmethod
     def clock_s(self) -> float:
-        """Returns the time by which the scheduler counts."""
+        """Returns the time on the scheduler's clock."""
 
     @abstractmethod
     def _dispatch_soon(self) -> None:
         """Arranges to update the series in `_grown`, and then to send the next requests."""
 
     async def fetch(self, item: Item, size_bytes: int = 0) -> T:
-        """Returns what `accept` made of it. However many await it, it is fetched once."""
+        """Fetches an item, and returns the result of `accept`. Concurrent calls share one fetch."""
         future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
         waiters = self._waiters.setdefault(item, _Waiters(self.clock_s()))
         waiters.futures.append(future)
         was_awaited = self._awaited[series := locate(item)[0]]
         self._awaited.add(item)
-        if was_awaited:  # Thousands may be added in one turn, and telling takes longer than adding.
+        if was_awaited:  # Batch the updates, since thousands of items may be added in one turn.
             self._grown[series] = None
             self._dispatch_soon()
         else:
@@ -62,7 +64,7 @@ class Wants(ABC, Generic[T]):
                 self._end_wait(item)
 
     def provide(self, item: Item, value: T) -> None:
-        """The node has come by the item in another way."""
+        """Completes the fetches of an item that the node has obtained in another way."""
         self._prefetched.discard(item)
         for future in self._end_wait(item):
             future.set_result(value)
@@ -75,7 +77,7 @@ class Wants(ABC, Generic[T]):
         return {series: self._awaited[series] for series in self._awaited.series}
 
     def prefetch(self, series: Series, bits: int) -> None:
-        """Fetches these items once each, when they are announced. It replaces the last call's."""
+        """Fetches each of these items once it is announced, replacing the series' last prefetch."""
         if bits or self._prefetched[series]:
             self._prefetched[series], self._arrived[series] = bits, 0
             self._update_want(series)
@@ -114,14 +116,19 @@ class Wants(ABC, Generic[T]):
                     future.set_result(check.result())
 
     def _provide_passed(self, checks: dict[Item, asyncio.Future[T]]) -> None:
-        """A check may have passed although its connection is ending. The node has kept that item,
-        and no source may have it to send again."""
+        """Hands over the items whose checks passed, although their connection is ending.
+
+        The node has stored those items, and no source may be able to send them again.
+        """
         for item, check in checks.items():
             if check.done() and not (check.cancelled() or check.exception()):
                 self.provide(item, check.result())
 
     def _hand_over_each(self, checks: dict[Item, asyncio.Future[T]]) -> None:
-        """Only Corrupt is the source's fault. Any other failure, such as a full disk, is ours."""
+        """Hands over each check's result or error, and raises if the source is at fault.
+
+        Only Corrupt is the source's fault. Other failures, such as a full disk, are this node's.
+        """
         for item, check in checks.items():
             if (error := check.exception()) is None:
                 for future in self._end_wait(item):
