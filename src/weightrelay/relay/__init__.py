@@ -1,1 +1,1 @@
-"""The relay: the only role that crosses a region's link. It brings over pieces and the head."""
+"""The relay is the only role that uses a region's link. It downloads pieces and reads the head."""

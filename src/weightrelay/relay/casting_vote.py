@@ -1,5 +1,8 @@
-"""Gets and keeps the region's casting vote, for as long as a replica's host can't reach every
-relay. `protocol/election.py` has the rules. At other times nothing crosses the link for it."""
+"""This module acquires and renews the region's casting vote, a tie-breaker that the stores lend.
+
+A relay wants the vote only while a replica's host can't reach every relay. At other times the vote
+causes no traffic on the link. `protocol/election.py` has the rules.
+"""
 
 import asyncio
 import contextlib
@@ -14,7 +17,7 @@ from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.runtime.waiting import Notifier
 
-_WANTED_S = 30.0  # A host may spend nearly so long trying to reach others.
+_WANTED_S = 30.0  # A host may spend nearly this long trying to reach the other relays.
 _ANSWER_S, _PAUSE_S = 0.4 * VOTE_S, 0.2 * VOTE_S
 
 
@@ -25,7 +28,7 @@ class CastingVote:
 
     @property
     def held_s(self) -> float | None:
-        """For how long it has had the vote without a break."""
+        """Returns how long this relay has held the vote continuously, or None if it doesn't."""
         return now_s() - self._won_at_s if now_s() < self._ends_at_s else None
 
     def want(self) -> None:
@@ -46,7 +49,8 @@ class CastingVote:
                 self._ends_at_s = asked_at_s + VOTE_S
 
         await gather_or_cancel(*map(ask, stores))
-        # Two relays may have a store each. All but the first then let theirs run out.
+        # The vote may be split between two relays. Every relay but the first by name then backs
+        # off, so that its grants expire.
         is_first = all(node.name <= it.name for it in client.cluster.relays_of(node.region))
         gives_way = any(ayes) and self.held_s is None and not is_first
         await asyncio.sleep(2 * VOTE_S if gives_way else _PAUSE_S)

@@ -1,4 +1,5 @@
-"""Passes on the stores' word of a commit, for readers of a version behind a lost manifest."""
+"""This module forwards the stores' signed commits. A reader needs one if a later manifest, which
+would vouch for its version, has been lost."""
 
 import asyncio
 
@@ -13,7 +14,8 @@ from weightrelay.storage.remote import Remote
 class Commits:
     def __init__(self, client: Client) -> None:
         self._stores = Remote(Sources(client, lambda now: addresses_of(now.stores)))
-        self._asking = asyncio.Lock()  # So workers can't open many connections over the link.
+        # The lock keeps workers from opening many connections over the link.
+        self._asking = asyncio.Lock()
 
     async def get(self, request: web.Request) -> web.Response:
         async with self._asking:

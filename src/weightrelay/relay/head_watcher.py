@@ -1,6 +1,8 @@
-"""Passes on the head. One read over the link answers every worker that asked before it was sent.
+"""This module reads the head from the stores, and passes it on to the workers.
 
-A commit notification needs no read: it goes to the waiting workers as soon as it is here.
+One read over the link answers every worker that asked before the read was sent. A *hurried* read is
+an extra read for urgent queries. A commit notification needs no read, and goes to the waiting
+workers as soon as it arrives.
 """
 
 import asyncio
@@ -36,9 +38,9 @@ from weightrelay.runtime.waiting import Notifier
 from weightrelay.storage.stores import ask_head
 
 _MIN_GAP_S = 0.02
-# Bounds the requests over the link, however many workers are in a hurry.
+# This rate-limits the reads over the link, however many workers send urgent queries.
 _HURRIED_GAP_S = 0.3
-# At one in each period, these cover a read that takes half of a lease.
+# At one read in each period, this many concurrent reads cover a read that takes half of a lease.
 _MOST_HURRIED_READS = 6
 _NOTIFICATION_TIMEOUT_S = 25.0
 
@@ -52,18 +54,20 @@ class HeadWatcher:
         self._own_lease_s = cluster.settings.lease_s
         self.state = LogState(cluster.cluster)
         self._waiting: dict[asyncio.Future[HeadAnswer], HeadQuery] = {}
-        # A worker that has had a notification asks the same again, and keeps its place meanwhile.
+        # A worker that gets a notification repeats its query, so the query stays in the next batch.
         self._notified: list[HeadQuery] = []
-        self._untaken: dict[bytes, HeadAnswer] = {}  # of the last read's answers, by nonce
+        # These are the last read's answers that no worker has collected, by nonce.
+        self._untaken: dict[bytes, HeadAnswer] = {}
         self._hurried = False
-        self._hurried_reads = 0  # that are under way
+        self._hurried_reads = 0  # This counts the hurried reads in flight.
         self._turn_to_hurry = asyncio.Lock()
         self._read_at_s = self._turn_ended_at_s = self._hurried_at_s = -math.inf
         self._trouble = "the log has not been read yet"
-        self._notification: HeadAnswer | None = None  # that shows `state`
+        self._notification: HeadAnswer | None = None  # This notification proves `state`.
         self._round_trips_s = deque([self._timeout_s], maxlen=8)
-        self.first_version = 0  # the head when this relay first read the log
-        self.committed_at_s = Recent[int, float](HISTORY_VERSIONS)  # by this relay's clock
+        self.first_version = 0  # This was the head when this relay first read the log.
+        # These times are on this relay's clock.
+        self.committed_at_s = Recent[int, float](HISTORY_VERSIONS)
         self.changes = Notifier()
         self.on_link_restored: Callable[[], None] = lambda: None
 
@@ -120,7 +124,7 @@ class HeadWatcher:
             raise Unavailable(f"cut off from the stores: {self._trouble}")
 
     async def read_in_turn(self) -> None:
-        """The periodic read, which answers all. A period counts from the end of the last one."""
+        """Makes the periodic read, which answers every query, one period after the last ended."""
         period_s = self._period_s
         wait_s = max(_MIN_GAP_S, self._turn_ended_at_s + period_s - now_s())
         if self.has_read:  # The relay is of no use until it has read the log.
@@ -131,10 +135,10 @@ class HeadWatcher:
             self._turn_ended_at_s = now_s()
 
     async def read_in_a_hurry(self) -> None:
-        """Reads the head for urgent questions.
+        """Reads the head for urgent queries.
 
-        A read that is under way can't answer a question that came after it was sent. So this waits
-        for another hurried read for one period at most, and never for the periodic read.
+        A read in flight can't answer a query that came after the read was sent. So this waits for
+        another hurried read for one period at most, and never for the periodic read.
         """
         async with self._turn_to_hurry:
             may_overlap_at_s = self._hurried_at_s + self._period_s
@@ -152,7 +156,8 @@ class HeadWatcher:
 
     async def _read(self, *, for_all: bool) -> None:
         waiting, self._hurried = dict(self._waiting), False
-        own = secrets.token_bytes(NONCE_BYTES)  # so that no store can answer with an old read
+        # The relay's own nonce keeps a store from replaying an old read.
+        own = secrets.token_bytes(NONCE_BYTES)
         queries = {query.nonce: query for query in (*self._notified, *waiting.values())}
         batch, self._notified = Batch([PUBLIC_NONCE, own, *queries]), []
         try:
@@ -170,8 +175,8 @@ class HeadWatcher:
         elif now_s() - self._read_at_s > self._period_s + TIMING.link_deadline_s:
             self.on_link_restored()
         self._read_at_s, self._trouble = now_s(), "no store is answering"
-        # Whoever is answered asks again at once. If a hurried read answered everyone, a few workers
-        # in a hurry would keep the relay too busy to answer any in time.
+        # A worker that is answered asks again at once. If a hurried read answered everyone, a few
+        # urgent workers would keep the relay too busy to answer any query in time.
         self._give(
             {
                 query.nonce: batch.answer(head, index)
@@ -204,14 +209,15 @@ class HeadWatcher:
                 answer.set_result(self._notification)
 
     async def _listen(self, path: str) -> bytearray | None:
-        """Leaves a question with the store that answers reads. None if another takes its place."""
+        """Long-polls the store that answers reads. Returns None if another store takes over."""
         store = self._stores.addresses[0]
         reply = asyncio.ensure_future(
             self._client.request(store, "GET", path, timeout_s=_NOTIFICATION_TIMEOUT_S)
         )
         try:
             await first_of(reply, self.changes.until(lambda: self._stores.addresses[0] != store))
-        except Unavailable:  # Only a read finds another store, and the next may be a second away.
+        except Unavailable:
+            # Only a read fails over to another store, and the next may be a second away.
             self._hurry()
             raise
         return None if reply.cancelled() else reply.result()
@@ -224,7 +230,7 @@ class HeadWatcher:
     async def _ask(self, store: str, root: bytes) -> tuple[SignedHead, LogState]:
         before, asked_at_s = self.state, now_s()
         known = messages.encode(before)
-        # A relay is to have few connections over the link, so a hedge leaves none behind.
+        # A relay should keep few connections over the link, so a hedged request closes its own.
         send = partial(self._client.request, keep_alive=store == self._stores.addresses[0])
         head, state = await ask_head(
             self._client, store, root, self._timeout_s, known=known, send=send
@@ -235,13 +241,15 @@ class HeadWatcher:
 
     def _learn(self, state: LogState, notification: HeadAnswer) -> None:
         for version, age_s in notification.head.ages_s.items():
-            at_s = now_s() - age_s - self.round_trip_s / 2  # A slow reply makes it seem later.
+            # A slow reply makes the commit seem later, so the earliest estimate is kept.
+            at_s = now_s() - age_s - self.round_trip_s / 2
             self.committed_at_s[version] = min(at_s, self.committed_at_s.get(version, at_s))
         if not notification.head.is_confirmed:
             self._stores.pass_over(every_s=self._timeout_s)
-            if self._notification is None:  # It has just started, and has nothing else to go by.
+            # The relay has just started, and has no confirmed state.
+            if self._notification is None:
                 self.state = self.state.or_later(state)
-        elif not self.state.is_after(state):  # Notifications overtake reads.
+        elif not self.state.is_after(state):  # A notification may have overtaken this read.
             has_moved = state.version > self.state.version
             self.state, self._notification = state, notification
             if has_moved:

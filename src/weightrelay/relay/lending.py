@@ -1,8 +1,8 @@
-"""Gives single pieces of any kept version to those who read one: `export`, and `worker --version`.
+"""This module serves pieces of any kept version to *readers*: `export` and `worker --version`.
 
-The live fleet comes first. What must cross the link for a reader waits for new deltas, and only a
-few such pieces are on their way at once. *Old* pieces, which the head doesn't need, stay on the
-disk for the next reader only while the head's chain has room to grow. See journal/evals.md.
+The live fleet has priority. A piece that must cross the link for a reader waits for new deltas, and
+only a few such pieces are in flight at once. *Old* pieces, which the head doesn't need, are cached
+for the next reader only while the head's chain has room to grow. See journal/evals.md.
 """
 
 import asyncio
@@ -25,32 +25,33 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.checks import prove_piece
 
-_WIDTH = 3  # A request can't be taken back, so a new delta queues behind these.
-_DUE_S = 30.0  # A version may stay pending for ever, if its publisher has died.
-_GIVE_WAY_S = 10.0  # at a time, so that readers get on even if deltas fill the link
-_READING_S = 60.0  # after its last request, for which a reader is taken to need the manifests
-_SPARE_KEYFRAMES = 2  # room for the next keyframe, and for the deltas until that is due
+_WIDTH = 3  # This is small because a request can't be cancelled, and a new delta queues behind it.
+_DUE_S = 30.0  # Stop yielding to a version after this long, since its publisher may have died.
+_GIVE_WAY_S = 10.0  # Each wait is limited, so that readers progress even if deltas fill the link.
+_READING_S = 60.0  # A version's manifests are kept for this long after a reader's last request.
+_SPARE_KEYFRAMES = 2  # This leaves room for the next keyframe, and for the deltas until then.
 
 
 class Lender:
     def __init__(self, watcher: HeadWatcher, link: Link, cache: PieceCache) -> None:
         self._watcher, self._link, self._cache = watcher, link, cache
-        self._asked_at_s = Recent[int, float](1024)  # by version
+        self._asked_at_s = Recent[int, float](1024)  # The keys are versions.
         self._wanted_since_s: dict[Series, float] = {}
         self._turns = asyncio.Semaphore(_WIDTH)
         self._flights = SingleFlight[PieceName, bytes | None]()
         self._crossing: set[Item] = set()
-        self._old: dict[Item, bytes | None] = {}  # that are awaited, and their bytes once here
+        # These are the awaited old pieces, with their bytes once they have arrived.
+        self._old: dict[Item, bytes | None] = {}
 
     def note_asked(self, version: int) -> None:
         self._asked_at_s[version] = now_s()
 
     def on_offer(self, live: LogState) -> LogState:
-        """The state by which this relay serves: all that the stores keep."""
+        """Returns the log state by which this relay serves, with all that the stores keep."""
         return replace(live, keeps=(*self._watcher.state.lasting, *self._watcher.state.ended))
 
     def added_to(self, live: LogState) -> LogState:
-        """The state by which it deletes."""
+        """Returns the log state for garbage collection, with the chains that readers use."""
         state = self._watcher.state
         if not (state.lasting or self._asked_at_s):
             return live
@@ -66,14 +67,14 @@ class Lender:
         return replace(live, keeps=tuple(filter(is_used, (*state.lasting, *state.ended))))
 
     async def obtain(self, item: Item) -> bytes | None:
-        """Returns the piece, unless the cache has it."""
+        """Fetches a piece for a reader. Returns its bytes, or None if the cache has it."""
         if not isinstance(item, PieceName):
             raise Missing(f"{item} is no piece")
         self.note_asked(item.attempt.version)
         return await self._flights.join(item, partial(self._obtain, item))
 
     async def take(self, item: Item, data: bytes | memoryview) -> bool:
-        """Whether what has arrived is an old piece for a reader, and so has been dealt with."""
+        """Takes a received item if it is an old piece for a reader, and returns whether it was."""
         if not (isinstance(item, PieceName) and item in self._old):
             return False
         if (manifest := self._cache.manifest_at_hand(item.attempt)) is None:

@@ -1,13 +1,14 @@
-"""Brings each piece into the region once.
+"""This module downloads each piece into the region once.
 
-A relay subscribes to every store, and to the other relays of its region. They announce to each
-other what they hold and what they have requested, and each requests over the link only what no
-other has (rule 1 of `protocol/crossing.py`). So that they don't all begin with the same piece, the
-relays that are up divide each series between them.
+A relay subscribes to every store, and to its *siblings*, the region's other relays. Siblings
+announce what they hold and have requested, and each requests over the link only what no other has
+(rule 1 of `protocol/crossing.py`). The relays that are up divide each series between them, so that
+they don't all begin with the same piece.
 
-A relay that can't hear another makes its announcements through the stores, in a `Note`. If notes
-come back, the two are only *parted*. The first then owns everything, so that one of them can still
-compact. The other takes what that leaves lying, and the workers subscribe to both.
+A relay that can't hear a sibling sends its announcements through the stores, in a `Note`. If notes
+come back, the two are *parted*: both are alive, but partitioned. The first by address then owns
+every item, so that it can still compact. The other takes any items left unclaimed, and the workers
+subscribe to both.
 """
 
 import asyncio
@@ -55,22 +56,23 @@ from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.transfer.fetcher import Fetcher, Presence
 from weightrelay.transfer.uploader import Uploader
 
-# With the headers of TLS, TCP, IP and Ethernet, in packets of 1500 bytes.
+# This includes the headers of TLS, TCP, IP and Ethernet, in packets of 1500 bytes.
 _WIRE_BITS_PER_BYTE = 8 * 1.05
-# About what one outstanding request to each store carries over a long link, at the real size.
+# One outstanding request to each store carries about this much over a long link, at full size.
 _BITS_PER_S_PER_REQUEST = 100e6
-# A relay whose pieces don't reach the workers is believed again after this, which may cost a stall.
+# A sibling whose pieces don't reach the workers is trusted again after this, at the risk of a
+# stall.
 _DISTRUST_S = 120.0
-# Copying this many from a busy sibling takes longer than a round trip over the link.
+# Copying this many pieces from a busy sibling takes longer than a round trip over the link.
 _FAR_BEHIND_PIECES = 64
 
 
 @dataclass
 class _Noted:
-    """What a sibling has said through the stores."""
+    """This holds the notes that a sibling has sent through each store."""
 
     by_store: dict[str, list[Announcement]] = field(default_factory=dict)
-    heard_at_s: dict[str, float] = field(default_factory=dict)  # likewise
+    heard_at_s: dict[str, float] = field(default_factory=dict)  # The keys are stores here too.
 
     def fresh(self) -> list[list[Announcement]]:
         since_s = now_s() - TIMING.relay_heartbeat_s - TIMING.link_deadline_s
@@ -93,31 +95,35 @@ class Link:
         for_workers: Seeder,
         for_siblings: Uploader,
     ) -> None:
-        """`keep` is given each item or pack that arrives, and whether it came over the link.
-        `held` is what this relay announces."""
+        """Makes the link. `held` is what this relay announces, and `keep` is called with each item
+        or pack that arrives, and with whether it came over the link."""
         self._held, self._for_workers, self._for_siblings = held, for_workers, for_siblings
         self._node, self._client, self._keep = node, client, keep
         limits_mbit_per_s = cluster.settings.link_limit_mbit_per_s
         self._limit_bits_per_s = limits_mbit_per_s.get(node.region, math.inf) * 1e6
         self._paid_until_s = -math.inf
         self._unshared = ItemSet()
-        self._listed: tuple[Cluster | None, list[str]] = None, []  # the siblings, and where
-        self._first_store = cluster.relays.index(node)  # So relays share the load among them.
-        self._waited_at_s: dict[Series, float] = {}  # when a worker last said that it was waiting
+        # This caches the siblings' addresses for one `Cluster`.
+        self._listed: tuple[Cluster | None, list[str]] = None, []
+        # Relays prefer different stores, to spread load.
+        self._first_store = cluster.relays.index(node)
+        self._waited_at_s: dict[Series, float] = {}  # This is when a worker last reported waiting.
         self._yielding = Yielding()
-        self._fitness: dict[str, Fitness] = {}  # what each sibling has last said of itself
-        self._told: dict[str, tuple[object, Fitness]] = {}  # to each, and on which connection
+        self._fitness: dict[str, Fitness] = {}  # This is each sibling's last report on itself.
+        # This is the last report sent to each sibling, and the connection that carried it.
+        self._told: dict[str, tuple[object, Fitness]] = {}
         for_siblings.on_fitness = self._on_fitness
         self._new_deltas = Recent[Series, None](STANDING_SERIES)
-        self._stalls: dict[str, tuple[int, float]] = {}  # each sibling's last: its version and time
+        # This holds the version and time of the last stall that each sibling caused.
+        self._stalls: dict[str, tuple[int, float]] = {}
         self._distrusted_until_s: dict[str, float] = {}
         self._was_unheard: set[str] = set()
-        self._unparted_at_s = now_s()  # the last moment at which no sibling was parted
-        self._noted: dict[str, _Noted] = {}  # by sibling
-        # For each store: the connection, and what was last said on it, and when.
+        self._unparted_at_s = now_s()  # This is the last moment at which no sibling was parted.
+        self._noted: dict[str, _Noted] = {}  # The keys are siblings.
+        # This holds, for each store, the connection, the last note sent on it, and the time.
         self._said: dict[str, tuple[object, list[Announcement], float]] = {}
         silence_s = sibling_silence_s(cluster.settings.lease_s)
-        timing = Timing(link_deadline_s=silence_s)  # A frozen store must be given up as soon.
+        timing = Timing(link_deadline_s=silence_s)  # A frozen store gets the same timeout.
         self.scheduler = Scheduler(
             self._owned,
             timing,
@@ -132,11 +138,11 @@ class Link:
         self.fetcher.on_note, self.fetcher.on_message = self._on_note, on_message
         self._pacer = Pacer(self.fetcher, self.scheduler.link, for_siblings)
         self.fetcher.on_link_news = self._pacer.hear
-        self.left_version = 0  # the newest delta that it has left to the other relays
+        self.left_version = 0  # This is the newest delta that this relay has left to its siblings.
         self.traffic = Traffic()
 
     async def run(self) -> None:
-        # Under a limit, a full queue of requests would arrive as one burst at the link's own rate.
+        # Under a rate limit, a full queue of requests would arrive as one burst at the link's rate.
         depth = min(1 + self._limit_bits_per_s / _BITS_PER_S_PER_REQUEST, ACROSS_LINK.depth)
         stores = ACROSS_LINK._replace(depth=int(depth))
         greeting: list[Hello | WarmUp] = [Hello(self._node.address)]
@@ -153,7 +159,8 @@ class Link:
         self.fetcher.redial(addresses_of(self._client.cluster.stores))
 
     def place_standing_requests(self, series: Series, ranges: int) -> None:
-        """Not under a limit, which is kept by holding requests back."""
+        """Asks the stores to push a pending delta. There are no standing requests under a rate
+        limit, because the limit works by delaying requests."""
         if ranges:
             self._new_deltas[series] = None
             self._yielding.began_version(self.scheduler.link.bytes_per_s())
@@ -162,12 +169,11 @@ class Link:
             self._pacer.share_out(is_beginning=True)
 
     def note_waiting_worker(self, series: Series) -> None:
-        if self.scheduler.is_wanted(series):  # A worker may name any.
+        if self.scheduler.is_wanted(series):  # A worker may name any series.
             self._waited_at_s[series] = now_s()
 
     async def fetch_unshared(self, item: Item) -> None:
-        """For an item that the other relays have no reason to want. Its usual owner would never
-        bring it over the link, so this relay owns it."""
+        """Fetches an item that no sibling wants, and so would never download, as its owner."""
         self._unshared.add(item)
         try:
             await self.fetcher.fetch(item)
@@ -175,17 +181,20 @@ class Link:
             self._unshared.discard(item)
 
     def distrust_parted(self) -> None:
-        """A worker has waited long for a version that they were taken to have given it."""
+        """Distrusts parted siblings, since a worker still lacks a version that they claimed."""
         for sibling in self._parted_siblings():
             self._distrusted_until_s[sibling] = now_s() + _DISTRUST_S
 
     def compacts_for_parted_sibling(self) -> bool:
-        """Not at once, since a relay that returns may just not have found its sibling yet."""
+        """Returns whether this relay must do the compacting for a partitioned region.
+
+        There is a delay, since a relay that restarts may just not have found its sibling yet.
+        """
         is_first = self._living_relays()[0] == self._node.address
         return is_first and now_s() - self._unparted_at_s > 2 * TIMING.disconnect_s
 
     def knows_siblings(self) -> bool:
-        """Whether each has said what it holds, or is known to be down."""
+        """Returns whether every sibling has announced what it holds, or is known to be down."""
         siblings = self._siblings(self._client.cluster)
         return Presence.UNKNOWN not in map(self.fetcher.presence_of, siblings)
 
@@ -194,8 +203,7 @@ class Link:
         return uncopied.bit_count() > _FAR_BEHIND_PIECES
 
     def was_held_by_failed_sibling(self, series: Series, bits: int) -> bool:
-        """Whether the other relays had announced all of these items, and one that had some of them
-        is no longer up."""
+        """Returns whether siblings announced all these items, and a holder of some has failed."""
         siblings = self._siblings(self._client.cluster)
         failed = (it for it in siblings if self.fetcher.presence_of(it) is not Presence.UP)
         if not any(bits & self._last_held(it, series) for it in failed):
@@ -215,7 +223,7 @@ class Link:
         return [*self._stores(), store].index(store)
 
     def _siblings(self, cluster: Cluster) -> list[str]:
-        if cluster is not self._listed[0]:  # Each pack asks a dozen times.
+        if cluster is not self._listed[0]:  # This is called a dozen times for each pack.
             relays = cluster.relays_of(self._node.region)
             self._listed = cluster, addresses_of(relays, but=self._node)
         return self._listed[1]
@@ -240,7 +248,8 @@ class Link:
         }
 
     def _count_users_of_link(self) -> int:
-        """A sibling that is no longer heard may have begun again without saying so."""
+        """Counts the relays that share the link's rate limit. A silent sibling counts even if it
+        last said that it was not downloading, since it may have resumed."""
         resting = {relay for relay, fitness in self._fitness.items() if not fitness.uses_link}
         running = {it for it, state in self._states().items() if state is not Sibling.DOWN}
         return 1 + len(running - resting.difference(self._unheard_siblings()))
@@ -249,12 +258,15 @@ class Link:
         return self._limit_bits_per_s / _WIRE_BITS_PER_BYTE / self._count_users_of_link()
 
     def _living_relays(self) -> list[str]:
-        """Those that own a share. Sorted, since their cluster files may list them in any order."""
+        """Returns the relays that own a share, sorted since cluster files may differ in order."""
         believed = (it for it, state in self._states().items() if state.is_believed)
         return sorted([self._node.address, *believed])
 
     def _owned(self, series: Series) -> int:
-        """Until the others know that this relay is up, they take its share themselves."""
+        """Returns the items of a series that this relay is to download.
+
+        The relay has no share until its siblings know that it is up, since they take that share.
+        """
         living = self._living_relays()
         followers = self._for_siblings.count_settled() + len(self._parted_siblings())
         is_agreed = self.knows_siblings() and followers >= len(living) - 1
@@ -262,13 +274,13 @@ class Link:
         if self._is_yielding() or is_isolated or not is_agreed:
             return self._unshared[series]
         share = owned_by(living.index(self._node.address), len(living), series)
-        if self._parted_siblings() and len(living) == 2:  # One must be able to compact.
+        if self._parted_siblings() and len(living) == 2:  # One relay must be able to compact.
             share = ALL if living[0] == self._node.address else 0
         manifest = 1 if not series.compacted and self._parted_siblings() else 0
         return share | manifest | self._unshared[series]
 
     def has_fit_sibling(self) -> bool:
-        """Whether all other relays are heard, and one of them is trusted and not slow."""
+        """Returns whether all siblings are heard, and one of them is trusted and not slow."""
         fit = set(self._living_relays()) - self._slow_siblings()
         return len(fit) > 1 and not self._unheard_siblings()
 
@@ -283,13 +295,15 @@ class Link:
         return bool(self._unshared[series]) or self._waited_at_s.get(series, -math.inf) > since_s
 
     def _on_stalled(self, series: Series, _: int) -> None:
-        """Versions may be only a stall apart, so stalls must not recur. A sibling that is parted is
-        therefore taken for dead after one, and one that is heard after two in a row."""
+        """Distrusts a parted sibling after one stall, and any other after two in a row.
+
+        Versions may be only a stall timeout apart, so stalls must not recur.
+        """
         logger.warning(
             "another relay is not passing on its share, so this one brings it over the link",
             extra={"version": series.version},
         )
-        if not self.scheduler.link.siblings.claimants(series):  # They may all have yielded.
+        if not self.scheduler.link.siblings.claimants(series):  # All the relays may have yielded.
             self._yielding.end()
         for sibling in self.scheduler.link.siblings.claimants(series):
             version, at_s = self._stalls.get(sibling, (0, -math.inf))
@@ -300,11 +314,12 @@ class Link:
                 self._distrusted_until_s[sibling] = now_s() + _DISTRUST_S
 
     def _review_distrust(self) -> None:
-        """It ends early for a sibling that was out of reach, and is heard again. So it does for any
-        that is heard, once this relay has caught up: stalls can't add up then, and a sibling that
-        was only slow for a while would go on downloading its share beside this relay.
+        """Trusts siblings again when their time is up, or early in two cases.
 
-        A pending version doesn't count, since a trainer that never pauses always has one.
+        One case is a sibling that was unreachable and is heard again. The other is any sibling that
+        is heard, once this relay has caught up. Stalls can't add up then, and a sibling that was
+        only briefly slow would otherwise go on downloading the same pieces as this relay. A pending
+        version doesn't count as being behind, since a trainer that never pauses always has one.
         """
         unheard = set(self._unheard_siblings())
         has_caught_up = all(series.compacted for series in self.scheduler.awaited())
@@ -335,8 +350,9 @@ class Link:
         siblings, was_on = self._siblings(self._client.cluster), self._yielding.is_on
 
         def copies_due(piece: Item) -> int:
-            """One has gone if another relay has it. If none has, its two seeds should have."""
-            if not self._for_workers.has_backlog():  # No worker has asked for more than has gone.
+            """Returns how many copies of a piece this relay should have sent by now: one if a
+            sibling has the piece, and otherwise one for each seed."""
+            if not self._for_workers.has_backlog():  # All the workers' requests have been served.
                 return 0
             series, position = locate(piece)
             if any(self.scheduler.announced_by(it, series) >> position & 1 for it in siblings):
@@ -354,8 +370,11 @@ class Link:
             logger.warning("this relay is slow to pass pieces on, so it gives up its share")
 
     def _share_fitness(self) -> None:
-        """What a slow relay has requested would only cross twice, so it takes that back. Relays
-        that are all slow share the link as usual."""
+        """Tells the siblings whether this relay is slow, and if so cancels its requests.
+
+        A slow relay's pieces would only cross the link twice. If all the relays are slow, they
+        share the link as usual.
+        """
         is_slow, crossing = self._yielding.is_slow, self.scheduler.link
         had_withdrawn, crossing.has_withdrawn = (
             crossing.has_withdrawn,
@@ -379,11 +398,14 @@ class Link:
         if fitness.relay in self._siblings(self._client.cluster):
             self._fitness[fitness.relay] = fitness
 
-    # Notes.
+    # These methods exchange notes through the stores.
 
     def _send_notes(self) -> None:
-        """Whenever they change, and otherwise as a heartbeat. A relay that reaches no worker
-        either would download for nobody, and had better be taken for dead."""
+        """Sends a note to each store when the announcements change, or else as a heartbeat.
+
+        A relay that reaches no worker sends none. It would download for nobody, so its siblings
+        should treat it as dead.
+        """
         if not (self._unheard_siblings() and self._for_workers.hears_anyone()):
             return
         announcements = self._newest_announcements()
@@ -398,7 +420,7 @@ class Link:
                 )
 
     def _newest_announcements(self) -> list[Announcement]:
-        """A keyframe that it has compacted for itself is of no interest."""
+        """Returns the announcements for a note, without locally compacted keyframes."""
         held, crossing = self._held, self.scheduler.link.claimed
         series = {it for it in held.series if not it.compacted} | set(crossing.series)
         return [
@@ -423,7 +445,7 @@ class Link:
             }
         )
 
-    # What arrives.
+    # These methods handle the items that arrive.
 
     async def _accept(self, source: str, item: Item, data: memoryview) -> None:
         await self._accept_pack(source, {item: data})
@@ -443,10 +465,10 @@ class Link:
             self._yielding.crossed(first, size_bytes, now_s())
 
     async def _keep_to_limit(self, size_bytes: int) -> None:
-        """The store gets its next request only after this, which is what slows the link down.
+        """Enforces the rate limit by delaying a piece, and so the store's next request.
 
-        A piece waits for those before it, and not for itself, so that its own share of the time
-        can be spent on the round trip for the next.
+        A piece waits out the cost of the earlier pieces and not its own, so that its own cost
+        overlaps the round trip for the next piece.
         """
         if self._limit_bits_per_s < math.inf:
             cost_s = size_bytes / self._own_limit_bytes_per_s()

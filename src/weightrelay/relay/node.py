@@ -1,4 +1,4 @@
-"""A relay's routes and loops. It holds what a new worker needs: a keyframe and the chain after it.
+"""This module sets up a relay's routes and loops. A relay caches a keyframe and its later deltas.
 
 Everything on its disk can be fetched again, so nothing is fsynced but the cluster's name, and a new
 piece is served from memory before it has been written (`storage/memory.py`).
@@ -53,16 +53,17 @@ from weightrelay.storage.memory import memory_budget_bytes
 from weightrelay.transfer.assembler import Assembler, is_for_workers
 from weightrelay.transfer.uploader import Uploader
 
-# Only a keyframe that the link needs over 30 s for has 30 s more in which to spread. This is by the
-# pace of one relay, which may have half of the link.
+# Only a keyframe that takes over 30 s on the link gets another 30 s to spread among the workers.
+# The threshold is doubled because it is measured at one relay, which may have half of the link.
 _LONG_KEYFRAME_S = 60.0
 _LAST_SAVE_S = 1.0
-# A piece of an old keyframe is left to the mesh for this many stalls. Those who need it have 90 s.
+# A piece of an old keyframe gets this many stall timeouts to spread among the workers. The workers
+# that need it have 90 s to catch up.
 _OLD_KEYFRAME_STALLS = 3
 
 
 async def run_relay(cluster: Cluster, name: str) -> None:
-    # The next delta arrives in the pages that the last one used, since new ones are slow on a VM.
+    # The next delta reuses the last delta's memory pages, since new pages are slow on a VM.
     node, kept_bytes = find_node(cluster.relays, name), memory_budget_bytes()
     await run_service(cluster, node, Role.RELAY, Relay, kept_bytes)
 
@@ -121,7 +122,8 @@ class Relay:
             self._registry, node.region, client, self._link.fetcher.connection_to
         )
         self._assembler = Assembler(self._cache.manifest_at_hand, self._keep_assembled)
-        # If the pieces take longer, the manifest is little beside them, and workers would stall.
+        # Stop waiting for an assembled manifest before the workers would stall. If the pieces take
+        # longer, downloading the manifest adds little.
         self._assembly_s = stall_s / 2
         self._prefetcher: Prefetcher = Prefetcher(
             settings, self._watcher, self._link, self._cache, self._assembler
@@ -153,9 +155,9 @@ class Relay:
         )
 
     async def drain(self) -> None:
-        """Sends its workers to a sibling, and passes on what has already crossed the link."""
+        """Redirects the workers to a sibling, and passes on what has already crossed the link."""
         await self._open_requests.drain(self._stop_timeout_s)
-        with contextlib.suppress(TimeoutError):  # Its disk may hang.
+        with contextlib.suppress(TimeoutError):  # The disk may hang.
             await asyncio.wait_for(asyncio.shield(self._registry.save()), _LAST_SAVE_S)
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(self._cache.memory.flush(), _LAST_SAVE_S)
@@ -176,7 +178,7 @@ class Relay:
     async def check_ready(self) -> None:
         self._open_requests.check_staying()
         _check_disk()
-        # Reads of the head may queue behind pieces.
+        # Reads of the head may queue behind pieces, so check them only while the link is idle.
         if self._link.scheduler.link.oldest_version() == math.inf:
             self._watcher.check_ready()
 
@@ -215,12 +217,12 @@ class Relay:
             )
             if item in self._cache.held:
                 return
-            if is_behind():  # Workers have those pieces from the sibling, and lack only this.
+            if is_behind():  # Workers have the pieces from the sibling, and lack only the manifest.
                 await self._link.fetch_unshared(item)
                 return
         if isinstance(item, Attempt) and item.version < self._prefetcher.kept_state().oldest_kept:
             self._lender.note_asked(item.version)
-            await self._link.fetch_unshared(item)  # Only a reader here wants it.
+            await self._link.fetch_unshared(item)  # Only a reader at this relay wants it.
         else:
             await self._link.fetcher.fetch(item, size_bytes)
 
@@ -229,7 +231,7 @@ class Relay:
         self._link.fetcher.provide(attempt, None)
 
     async def _keep(self, pack: Mapping[Item, bytes | memoryview], has_crossed: bool) -> None:
-        """Checks, holds and seeds one item, or the pieces of one pack."""
+        """Checks, caches and seeds one item, or the pieces of one pack."""
         series, position = locate(next(iter(pack)))
         if not self._prefetcher.is_asked_for(series):
             pack = {it: data for it, data in pack.items() if not await self._lender.take(it, data)}
@@ -239,7 +241,7 @@ class Relay:
         keyframe = self._keyframe_of(series) if position else None
         is_new = not series.compacted and series.version > self._watcher.first_version
         is_for_joiners = keyframe and not is_new and self._prefetcher.is_asked_for(series)
-        # This comes before a piece is held, or a worker that has stalled would be shown it.
+        # Mark the pieces before they are cached, or a stalled worker would be shown them at once.
         for item, data in pack.items():
             if is_for_joiners:
                 self._seeder.leave_to_spread(item, _OLD_KEYFRAME_STALLS * self._stall_s)
@@ -282,7 +284,8 @@ class Relay:
         return spreading_s(crossing_s, self._stall_s) if is_long else 0.0
 
     def _on_lacking(self, series: Series, needed: int, needs_later: bool) -> None:
-        """A whole chain on the link would hold up the next version of a worker that is serving."""
+        """Fetches what a stalled worker lacks. The later versions are left out if any worker is
+        serving, since a whole chain on the link would delay that worker's next version."""
         needs_later = needs_later and not self._registry.has_fresh_worker()
         self._prefetcher.fetch_for_worker(series, needed, needs_later)
 
@@ -290,7 +293,11 @@ class Relay:
         self._prefetcher.on_waiting_worker(waiting)
 
     def _on_message(self, source: str, message: Advice) -> None:
-        """Only stores hear from the trainer. Workers can apply only what has a known layout."""
+        """Starts fetching a pending version that a store reports, and tells the workers of it.
+
+        Only stores hear from the trainer, so other sources are ignored. Workers are told only if
+        the layout is known, since they can't otherwise apply the pieces.
+        """
         stores = addresses_of(self._client.cluster.stores)
         if not isinstance(message, PendingVersion) or source not in stores:
             return
@@ -324,21 +331,24 @@ class Relay:
         role = keys.role_of(request.get_extra_info("peercert")) if keys.is_secure else Role.WORKER
         if query.report and role == Role.WORKER:
             self._check_speaks_for(query.report.condition.replica, request)
-        # The report is taken first: the worker counts it as told even if it is then refused.
+        # Record the report first, since the worker counts it as sent even if the query is refused.
         with self._registry.attending(query.address, query.report if role == Role.WORKER else None):
-            if not query.urgent:  # One in a hurry may have no other relay.
+            if not query.urgent:  # A worker with an urgent query may have no other relay.
                 self._open_requests.check_staying()
             answer = await self._watcher.answer(query)
         return web.Response(body=messages.encode(answer))
 
 
 def _check_disk() -> None:
-    """A relay whose disk hangs brings in nothing, so the others must not leave it its share."""
+    """Raises if the disk hangs. The relay then downloads nothing, so siblings must take over."""
     check_disk_moves(TIMING.stall_s)
 
 
 def _claim_folder(folder: Path, cluster_name: str) -> None:
-    """Another cluster's versions would never be collected, and its history would pass for ours."""
+    """Marks the folder as this cluster's, and refuses a folder of another cluster.
+
+    The other cluster's versions would never be collected, and its history would be taken for ours.
+    """
     path, owner = folder / "cluster", None
     with contextlib.suppress(Corrupt, OSError):
         owner = messages.unseal(path.read_bytes(), str, str(path))

@@ -1,8 +1,8 @@
-"""Passes on a keyframe that the relay has no room to keep.
+"""This module streams to the workers a keyframe that the relay has no room to keep.
 
-Fetching all of it would only push each piece out of memory, and a host of a replica needs just its
-part. So the relay fetches the pieces that its workers say they need next, and no others.
-See journal/join-speed.md.
+Fetching the whole keyframe would only evict each piece from memory, and a host of a replica needs
+just its part. So the relay fetches only the pieces that its workers say they need next. See
+journal/join-speed.md.
 """
 
 from collections.abc import Callable
@@ -15,8 +15,9 @@ from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.runtime.tasks import SingleFlight
 from weightrelay.storage.cache import PieceCache
 
-_AHEAD_SHARE = 0.25  # of the relay's memory, that one worker may fill with a keyframe's pieces
-_MOST_ITEMS = 1024  # on their way at once, whatever the workers ask for
+# One worker may fill this share of the relay's memory with a keyframe's pieces.
+_AHEAD_SHARE = 0.25
+_MOST_ITEMS = 1024  # At most this many are in flight, whatever the workers ask for.
 
 
 class OversizedKeyframes:
@@ -27,7 +28,7 @@ class OversizedKeyframes:
         is_crossing_whole: Callable[[Series], bool],
         fetch_chain: Callable[[Series], object],
     ) -> None:
-        """`fetch_chain` begins to fetch the deltas after a keyframe."""
+        """Makes the fetcher. `fetch_chain` starts fetching the deltas after a keyframe."""
         self._watcher, self._cache = watcher, cache
         self._is_crossing_whole, self._fetch_chain = is_crossing_whole, fetch_chain
         self._flights = SingleFlight[Item, None]()
@@ -36,7 +37,7 @@ class OversizedKeyframes:
         return item in self._flights
 
     def ahead_bytes(self, series: Series) -> int:
-        """Returns how far ahead a worker may ask, or 0 if the series is no such keyframe."""
+        """Returns how far ahead a worker may ask, or 0 unless the series is oversized."""
         cache, keyframes = self._cache, self._watcher.state.keyframes
         found = next((it for it in keyframes if (it.entry.attempt, it.compacted) == series), None)
         if not found or self._is_crossing_whole(series):

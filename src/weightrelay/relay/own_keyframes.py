@@ -1,9 +1,9 @@
-"""The keyframes that a relay keeps, which may be older than those that the log names.
+"""This module tracks the keyframes that a relay keeps, which may be older than the log's.
 
-A relay makes each keyframe out of its last one and the deltas since. One that is slower at this
-than the stores would lose those when the log releases them, and new workers would then need a
-keyframe over the link. So it keeps them until it has made a newer one, has failed to, or is full.
-After a restart it finds them again on its disk.
+A relay computes each keyframe from its previous keyframe and the deltas since. If it compacts more
+slowly than the stores, the log releases those inputs too early, and new workers would need a
+keyframe over the link. So the relay keeps the inputs until it has made a newer keyframe, has failed
+to, or is full. After a restart it finds them again on its disk.
 """
 
 import contextlib
@@ -22,12 +22,15 @@ class OwnKeyframes:
     def __init__(self, cache: PieceCache) -> None:
         self._cache, self._held = cache, cache.held
         self._epoch = 0
-        self._last: Keyframe | None = None  # that it has had whole
+        self._last: Keyframe | None = None  # This is the last keyframe that the relay held in full.
         self._next: Keyframe | None = None
 
     async def find_last(self, state: LogState) -> None:
-        """It follows the manifests back from a keyframe that the log names. So it finds none that
-        was never committed, or that a restore has left behind."""
+        """Finds the newest complete keyframe on the disk, after a restart.
+
+        The search follows the manifests back from a keyframe that the log names. So it finds no
+        version that was never committed, or that a restore has left behind.
+        """
         named = [keyframe.entry for keyframe in state.keyframes]
         entry = next((it for it in reversed(named) if it.attempt in self._held), None)
         while entry and (manifest := await self._cache.manifest_on_disk(entry)):
@@ -39,7 +42,7 @@ class OwnKeyframes:
             entry = manifest.base
 
     def added_to(self, state: LogState) -> LogState:
-        """The state by which this relay compacts and deletes."""
+        """Returns the log state with this relay's keyframes added, for compacting and deleting."""
         last = self._last
         if last is None or last.version >= state.floor or state.epoch != self._epoch:
             return state
@@ -53,7 +56,7 @@ class OwnKeyframes:
 
     @contextlib.contextmanager
     def making_newest(self, state: LogState) -> Iterator[None]:
-        """Unless `made` is called meanwhile, it has failed."""
+        """Brackets an attempt to get the newest keyframe, which fails unless `made` is called."""
         if state.epoch != self._epoch:
             self._epoch, self._last = state.epoch, None
         self._next = state.keyframes[-1]

@@ -1,6 +1,6 @@
-"""Measures the link with the other relays, and gives each store its share of the pace.
+"""This module measures the link's rate with the other relays, and rate-limits each store.
 
-`protocol/pacing.py` decides what the pace is.
+`protocol/pacing.py` decides the total rate limit, which is called the *pace*.
 """
 
 import math
@@ -15,20 +15,25 @@ from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.tcp import Counts, warn_if_small
 from weightrelay.transfer.uploader import Uploader
 
-_IDLE_BYTES = 256 << 10  # Less than this in a tick is not worth a message.
+_IDLE_BYTES = 256 << 10  # A tick with less traffic than this isn't reported to the siblings.
 
 
 class Pacer:
     def __init__(self, fetcher: Fetcher[None], crossing: Crossing, for_siblings: Uploader) -> None:
         self._fetcher, self._crossing, self._for_siblings = fetcher, crossing, for_siblings
         self._pacing = Pacing()
-        self._said_bytes = 0  # that had come over the link at the last tick
+        self._said_bytes = 0  # This is the total received over the link, as of the last tick.
         self._ticked_at_s, self._woke_at_s = now_s(), -math.inf
-        self._counted = now_s(), 0  # when the region's were last counted, and this relay's by then
-        self._full_since_pause = set[str]()  # the stores that have said so of its window
-        self._intakes: dict[str, int] = {}  # what each sibling last said that it had received
-        self._news: dict[str, int] = {}  # and how much of that is new since the last count
-        self._told: dict[object, Pace] = {}  # by connection to a store
+        # This is the time of the last count of the region's traffic, and this relay's total by
+        # then.
+        self._counted = now_s(), 0
+        # These stores have reported a full receive window since this relay's last pause.
+        self._full_since_pause = set[str]()
+        self._intakes: dict[str, int] = {}  # This is the total that each sibling last reported.
+        # This is how much of each total is new since the last count.
+        self._news: dict[str, int] = {}
+        # This is the last pace sent on each connection to a store.
+        self._told: dict[object, Pace] = {}
 
     def hear(self, source: str, news: LinkNews) -> None:
         is_store = any(store.name == source for store in self._crossing.stores)
@@ -38,14 +43,16 @@ class Pacer:
             self._pacing.adopt(news.capacity_bytes_per_s, now_s())
             self._count()
         elif isinstance(news, WindowFull):
-            # A pause fills a buffer of any size, and a store may tell of that a whole step later.
+            # A pause of this relay fills a buffer of any size, and a store may report that as late
+            # as the next version.
             may_be_late = self._woke_at_s > -math.inf and source not in self._full_since_pause
             self._full_since_pause.add(source)
             if not (may_be_late or self._was_lately_paused()):
                 warn_if_small("tcp_rmem")
         else:
             self._pacing.congested(now_s())
-            if is_store:  # One relay that kept to its share would only lose it to the other.
+            # Tell the siblings, or only this relay would slow down, and they would take its share.
+            if is_store:
                 self._for_siblings.tell_all(Congested())
 
     def tick(self) -> None:
@@ -80,7 +87,7 @@ class Pacer:
         ).received_bytes
 
     def _count(self) -> None:
-        """Once every busy sibling has spoken, so that all the counts are of the same moment."""
+        """Measures the region's rate once every busy sibling has reported, so counts align."""
         (then, before_bytes), now = self._counted, now_s()
         if now - then > TIMING.tick_s / 2 and self._news.keys() >= {
             *self._crossing.busy_siblings()

@@ -1,12 +1,11 @@
-"""Lists the workers that ask this relay for the head, and what they say of themselves.
+"""This module lists the workers that ask this relay for the head, with their own status reports.
 
-A worker that has fallen silent may be cut off and still running. So it is remembered, across
-restarts too, until it says goodbye, comes back at another address, or an operator forgets it. Only
-a region that is judged by its number of workers has a limit on that silence.
+A silent worker may be cut off and still running. So it is remembered, across restarts too, until it
+says goodbye, comes back at another address, or an operator forgets it. Only a region that is judged
+by its number of workers has a limit on that silence.
 
-A worker asks only one relay at a time, and a silent one can't ask another. So each relay keeps a
-copy of the others' rows, or stopping a relay would erase all trace of its silent workers. No report
-is signed, so a copy is given as hearsay.
+A worker asks only one relay at a time, so each relay keeps a copy of its siblings' rows. Otherwise
+stopping a relay would erase its silent workers. Reports are unsigned, so copies count as hearsay.
 """
 
 import asyncio
@@ -54,12 +53,12 @@ from weightrelay.runtime.writing import replace_file
 from weightrelay.storage.history import packed
 from weightrelay.weights.parts import MAX_PARTS
 
-_LINGER_S = 900.0  # for a goodbye to reach every relay, before its worker's rows are dropped
-_CROWDED = MAX_WORKERS * 9 // 10  # From this many rows on, those that have left go at once.
-_LONGEST_BACKOFF_S = 30.0  # A worker that is away for longer was not just waiting to be restarted.
+_LINGER_S = 900.0  # A row is kept this long, so that a goodbye can reach every relay.
+_CROWDED = MAX_WORKERS * 9 // 10  # From this many rows on, workers that left are dropped at once.
+_LONGEST_BACKOFF_S = 30.0  # A longer gap is more than a restart's backoff.
 _COPY_EVERY_S = 2.0
-_VOUCHED_S = 2 * _COPY_EVERY_S + 1  # While a copy is newer, its own relay is there to speak for it.
-# Half of the longest reply that is read, so another relay's lies can't make this one's unreadable.
+_VOUCHED_S = 2 * _COPY_EVERY_S + 1  # A newer copy shows that its own relay is still up.
+# This is half of the longest reply, so that a lying sibling can't make this relay's unreadable.
 _COPIES_BYTES = 2 << 20
 
 
@@ -67,10 +66,10 @@ _COPIES_BYTES = 2 << 20
 class _Entry(Timed):
     address: str
     heard_at_s: float
-    starting_s: float = 0.0  # since it last served, over all of its crashes
+    starting_s: float = 0.0  # This is the time spent starting, summed over consecutive crashes.
     asked_at_s: float = 0.0
-    questions: int = 0  # that the relay is holding
-    failure: str | None = None  # why its last process ended, until another one serves
+    questions: int = 0  # The relay is holding this many of the worker's queries.
+    failure: str | None = None  # This says why the last process ended, until another one serves.
 
     @property
     def silent_s(self) -> float:
@@ -85,7 +84,7 @@ class _Entry(Timed):
         return self.silent_s < SILENT_S and self.condition.connected_s > 0 and not self.is_leaving
 
     def note_failure(self, said: Condition) -> None:
-        """Keeps a fatal reason through the next start, which may well end in the same way."""
+        """Keeps a fatal error's reason through the next start, which may well end the same way."""
         if said.state == RESTARTING:
             self.failure = said.reason or self.failure
         elif said.state in ("serving", "stopped"):
@@ -103,30 +102,30 @@ class WorkerRegistry:
         self._watcher, self._silence_limit_s = watcher, silence_limit_s
         self._traffic = traffic
         self._began_at_s = now_s()
-        # By name and address, since either may be reused. The longest silent come first.
+        # The key is name and address, since either may be reused. The longest silent come first.
         self._entries: dict[tuple[str, str], _Entry] = {}
         self._path, self._saving = folder / "workers", asyncio.Lock()
-        # In place of its silence, a saved row has the wall clock's time at which it was heard. That
-        # orders a goodbye and another relay's row of the same worker, once both have restarted.
+        # In a saved row, `silent_s` holds the wall-clock time at which the worker was heard. That
+        # orders a goodbye and another relay's row for the same worker, after both relays restart.
         self.saved = self._read_saved()
-        # With when each was last heard. Any row that another relay has is newer than a saved one.
+        # Each copy has its last-heard time. Any row from a sibling is newer than a saved row.
         self._copies = {
             _key(row): (row, self._began_at_s - row.silent_s) for row in map(_aged, self.saved)
         }
-        # These have run beside another of their name, so neither replaces the other.
+        # These workers have run beside another of the same name, so neither replaces the other.
         self._namesakes = {_key(row) for row in self.saved if row.has_namesake}
         self._missed_a_sibling_at_s = self._began_at_s
         self._claims = Claims()
         self.vote = CastingVote()
-        self.backed_up_firsts: set[tuple[str, str]] = set()  # that would outlast this disk
+        self.backed_up_firsts: set[tuple[str, str]] = set()  # These would survive this disk's loss.
         self.times = VersionTimes(folder, watcher, traffic)
 
     @contextlib.contextmanager
     def attending(self, address: str | None, report: Report | None) -> Iterator[None]:
-        """A worker that is waiting for its answer is not silent.
+        """Counts a worker as heard for as long as it waits for its answer.
 
-        One that has hung up may have done so long ago, while this relay was frozen. If that counted
-        as hearing from it, this row would pass for newer than its goodbye to another relay.
+        A hang-up doesn't count, since it may have happened long ago, while this relay was frozen.
+        The row would then seem newer than the worker's goodbye to another relay.
         """
         if address is None or report is None:
             yield
@@ -158,8 +157,11 @@ class WorkerRegistry:
         await asyncio.sleep(_COPY_EVERY_S)
 
     def take_copies(self, rows: list[Row]) -> None:
-        """Rounding makes a copy older, so one that goes to and fro never passes for news. An old
-        goodbye is taken only for a worker that is known here, or it would never be dropped."""
+        """Merges a sibling's rows.
+
+        Ages are rounded up, so an echoed copy never seems new. An old goodbye is taken only for a
+        worker that is known here, or it would never be dropped.
+        """
         now = now_s()
         names = {name for name, _ in (*self._entries, *self._copies)}
         for row in rows:
@@ -193,13 +195,12 @@ class WorkerRegistry:
         *,
         may_run: bool = False,
     ) -> None:
-        """It is taken for the worker last heard from under that name, or of namesakes, for the one
-        at that address. If that is another worker, its next question puts the registry right.
+        """Applies a goodbye to the worker last heard under that name, or to the namesake at
+        `address`. If that is the wrong worker, its next query corrects the registry.
 
-        A replica that the caller may not speak for is left alone, whatever `condition` says,
-        and so is a first host at another address.
-        If the caller thinks that the worker `may_run`, it ends no lease, and replaces no row of a
-        worker that was last known to.
+        A replica that the caller may not speak for is left alone, whatever `condition` says, and so
+        is a first host at another address. If the caller thinks that the worker `may_run`, the
+        goodbye ends no lease, and replaces no row of a worker last known to be running.
         """
 
         def is_meant(key: tuple[str, str]) -> bool:
@@ -232,7 +233,7 @@ class WorkerRegistry:
                 self._take(msgspec.convert(address, Address), Report(condition))
 
     def forget(self, names: Collection[str]) -> None:
-        """As if each had said goodbye. One that is running puts that right by its next question."""
+        """Marks these workers as stopped. A running worker corrects that with its next query."""
         for key, (row, _) in self._copies.items():
             if key[0] in names or "@".join(key) in names:
                 self._copies[key] = replace(row, condition=_stopped(row.condition)), now_s()
@@ -246,7 +247,7 @@ class WorkerRegistry:
         return web.Response()
 
     async def get_report(self, request: web.Request) -> web.Response:
-        """With `?all`, also the newest copies, whose own relay may have stopped just now."""
+        """Serves the rows. `?all` adds the newest copies, whose relay may have just stopped."""
         rows = [self._row(entry) for entry in self._entries.values()]
         copies = self._silent_copies(0.0 if "all" in request.query else _VOUCHED_S)
         rows = list(map(self._marked, rows + copies[: MAX_WORKERS - len(rows)]))
@@ -255,7 +256,7 @@ class WorkerRegistry:
         return packed(RegistryReport(rows, running_s, self._traffic.bytes_per_s(), head_bytes))
 
     async def get_replica(self, request: web.Request) -> web.Response:
-        """A replica's hosts find each other here, and their first host."""
+        """Tells a replica's host of the other hosts, and of the claims to be the first host."""
         asked, now = messages.decode(await request.read(), Candidacy), now_s()
         # A claim is renewed every second, and needs no list.
         hosts, leading, silent = self._hosts_for(asked) if asked.wants_hosts else ([], [], [])
@@ -267,7 +268,7 @@ class WorkerRegistry:
         return web.Response(body=messages.encode(roster))
 
     def _hosts_for(self, asked: Candidacy) -> tuple[list[Host], list[Host], list[Host]]:
-        """Those that are there, that lead, and that are silent. Hosts may ask different relays."""
+        """Lists a replica's present, leading and silent hosts, whichever relay they ask."""
         there, leading, silent = list[Host](), list[Host](), list[Host]()
         rows = self._newest_rows()
         for row, heard_at_s in rows.values():
@@ -276,7 +277,7 @@ class WorkerRegistry:
                 with contextlib.suppress(Corrupt):
                     host = Host(said.name, row.address, said.part)
                     (there if now_s() - heard_at_s < _VOUCHED_S else silent).append(host)
-                    # The asker takes its own place here to mean that no relay can forget it.
+                    # An asker listed as leading assumes that no relay can forget it.
                     is_on_record = host != asked.host or _key(row) in self.backed_up_firsts
                     leading += [host] if said.is_first and is_on_record else []
         if (last := asked.last_first) and (last.name, last.address) not in rows:
@@ -296,7 +297,7 @@ class WorkerRegistry:
         connected = [entry for entry in self._entries.values() if entry.is_connected]
         return self.times.answer(request, connected)
 
-    # The workers.
+    # These methods maintain the workers' rows.
 
     def _take(self, address: str, report: Report) -> _Entry:
         now, condition = now_s(), report.condition
@@ -313,7 +314,7 @@ class WorkerRegistry:
         entry.starting_s = entry.starting_s + gap_s if is_owed and was_out else 0.0
         entry.condition, entry.asked_at_s = condition, now
         entry.note_failure(condition)
-        entry.connected_at_s = now - condition.connected_s - 1  # It has rounded down.
+        entry.connected_at_s = now - condition.connected_s - 1  # The worker has rounded down.
         if is_new:
             entry.report, entry.reported_at_s = report, now
         if condition.state == "starting" or not (known or condition.version):
@@ -325,7 +326,7 @@ class WorkerRegistry:
         return entry
 
     def _drop_those_that_left(self) -> None:
-        """Drops rows whose name's newest is a goodbye or from another address, or that expire."""
+        """Drops the rows of workers that have left, moved to another address, or expired."""
         now = now_s()
         known = self._newest_rows()
         self._note_namesakes(known)
@@ -338,11 +339,11 @@ class WorkerRegistry:
                 is_over = is_over or self._has_expired(row, heard_at_s)
             elif row is not last:
                 is_over = now - heard_at_s > _VOUCHED_S
-            else:  # A relay that is out of reach must still learn of it, when it comes back.
+            else:  # Keep the goodbye until an unreachable sibling has come back and learned of it.
                 since_s = max(last_at_s, self._missed_a_sibling_at_s)
                 is_over = is_crowded or now - since_s > _LINGER_S
             own = self._entries.get(key)
-            # Its own row is older than the goodbye, and another relay would copy it back.
+            # This relay's own row is older than the goodbye, and a sibling would copy it back.
             is_outdated = own and _has_left(row.condition) and not _has_left(own.condition)
             if is_over or (is_outdated and now - heard_at_s > _VOUCHED_S):
                 self._entries.pop(key, None)
@@ -350,15 +351,20 @@ class WorkerRegistry:
                 self._copies.pop(key, None)
 
     def _has_expired(self, row: Row, heard_at_s: float) -> bool:
-        """A saved row may be newer than it seems, so silence counts from this relay's start at the
-        earliest. A replica's first host never expires, since its row keeps out a second one."""
+        """Returns whether a worker's silence, counted at most from this relay's start, is too long.
+
+        A saved row may be newer than it seems. A first host never expires: it keeps out a second.
+        """
         silent_s = now_s() - max(heard_at_s, self._began_at_s)
         is_first_host = row.condition.part and row.condition.is_first
         return silent_s > self._silence_limit_s and not is_first_host
 
     def _note_successions(self) -> None:
-        """A first host that was killed never says that it no longer is, and each later one would
-        need the word of all the relays for that."""
+        """Demotes first hosts that have a successor.
+
+        A killed host never resigns, so each later first host would otherwise need all the relays to
+        confirm that the old lease has expired.
+        """
         rows = (row for row, _ in self._newest_rows().values())
         if not (firsts := [it for it in rows if it.condition.part and it.condition.is_first]):
             return
@@ -370,7 +376,7 @@ class WorkerRegistry:
                 self._copies[key] = replace(copy[0], condition=said), copy[1]
 
     def _note_namesakes(self, known: dict[tuple[str, str], tuple[Row, float]]) -> None:
-        """A worker that has come back at another address joined only after it was last heard."""
+        """Finds workers of one name that ran at once, which a worker that moved never does."""
         self._namesakes &= known.keys()
         running = [it for it in known.values() if _is_running(it[0].condition)]
         last_of = {it[0].condition.name: it for it in sorted(running, key=_recency)}
@@ -387,7 +393,7 @@ class WorkerRegistry:
         return replace(row, has_namesake=True) if _key(row) in self._namesakes else row
 
     def _newest_rows(self) -> dict[tuple[str, str], tuple[Row, float]]:
-        """Of each worker, its own row or the copy, and when it was last heard."""
+        """Returns each worker's newest row, own or copied, and when it was last heard."""
         now, known = now_s(), dict(self._copies)
         for key, entry in self._entries.items():
             own = Row(entry.condition, entry.address, 0, None, None), now - entry.silent_s
@@ -404,7 +410,7 @@ class WorkerRegistry:
             await self._save_changes()
 
     async def _save_changes(self) -> None:
-        """Only when workers come, go or become first. A failing disk is reported elsewhere."""
+        """Saves the rows if workers have come, gone or become first. It ignores disk errors."""
         known, offset_s = self._newest_rows().values(), wall_clock_s() - now_s()
         kept = [
             replace(self._marked(row), silent_s=max(int(_truly(at_s) + offset_s), 0))
@@ -425,7 +431,7 @@ class WorkerRegistry:
                 self.saved = kept
 
     def _silent_copies(self, least_s: float = _VOUCHED_S) -> list[Row]:
-        """Those for whom no relay may be speaking, unless this one has heard from them since."""
+        """Returns the copies that no relay may be reporting, unless this relay's row is newer."""
         now, rows, room_bytes = now_s(), [], _COPIES_BYTES
         for key, (row, heard_at_s) in self._copies.items():
             own_s = self._entries[key].silent_s if key in self._entries else math.inf
@@ -460,12 +466,12 @@ def _has_left(condition: Condition) -> bool:
 
 
 def _is_running(condition: Condition) -> bool:
-    """One that is being restarted has not left: its row stays, so that it is missed."""
+    """Returns False for a restarting worker too, whose row stays so that its absence shows."""
     return condition.state not in (RESTARTING, "stopped")
 
 
 def _recency(known: tuple[Row, float]) -> float:
-    """Rounding may have made a goodbye's copy older than the last question before it."""
+    """Returns a sort key that favours a goodbye, whose copy rounding may have made too old."""
     row, heard_at_s = known
     return heard_at_s + SILENT_S * _has_left(row.condition)
 
@@ -476,7 +482,7 @@ def _aged(saved: Row) -> Row:
 
 
 def _truly(heard_at_s: float) -> float:
-    """A saved row passes for far older than it is."""
+    """Undoes the extra age that `_aged` gives to a saved row."""
     return heard_at_s + UNKNOWN_SILENCE_S * (now_s() - heard_at_s >= UNKNOWN_SILENCE_S)
 
 
@@ -485,5 +491,5 @@ def _stopped(condition: Condition) -> Condition:
 
 
 def _bare(row: Row) -> Row:
-    """Without its free texts. All that will be said of a silent worker is that it is silent."""
+    """Returns a row without its free text, since a silent worker is only reported as silent."""
     return replace(row, condition=replace(row.condition, reason=None), slowest=None, failure=None)

@@ -1,13 +1,13 @@
-"""A relay as its workers' tracker and source. `protocol/tracker.py` makes the decisions.
+"""This module makes a relay its workers' tracker and source. `protocol/tracker.py` decides.
 
-Workers can feed each other only if they hold the same part of the model, so each part has a tracker
-of its own. Every piece is seeded in each, and a worker ignores those that don't touch its part. So
-a relay needn't know what a part covers.
+Workers can supply each other only if they hold the same part of the model, so each part has its own
+tracker. Every piece is seeded in each tracker, and a worker ignores the pieces that don't touch its
+part. So a relay needn't know what a part covers.
 
 If a region splits the model in several ways, many parts need each piece, and three seeds in each
-would be too many copies. A piece then gets one seed in each part at first: in some of the parts
-from its owner, and in the rest from the other relay. The usual seeds follow a little later, and
-request it only if they still lack it.
+part would be too many copies. A piece then gets one seed in each part at first: in some parts from
+the relay that downloaded it, and in the rest from the other relay. The usual seeds follow a little
+later, and request the piece only if they still lack it.
 """
 
 import asyncio
@@ -44,11 +44,12 @@ from weightrelay.transfer.packs import Allowance
 from weightrelay.transfer.read_ahead import ReadAhead
 from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 
-# Each costs work for each piece. Further parts share the whole model's, and rely on stalls.
+# Each tracker costs work for each piece. Parts beyond this limit share the whole model's tracker,
+# and get their pieces by reporting stalls.
 _MOST_TRACKERS = 256
-_HELD_BACK_S = 2.0  # of the 3 that a bad peer may cost.
+_HELD_BACK_S = 2.0  # The usual seeds wait this long, within the 3 s that a bad peer may cost.
 _MOST_LATE_SERIES = 16
-_TURN_S = 0.05  # within which a worker usually requests what it has been shown
+_TURN_S = 0.05  # A worker usually requests what it has been shown within this time.
 
 
 class Seeder(Uploader):
@@ -62,9 +63,12 @@ class Seeder(Uploader):
         is_keyframe: Callable[[Series], bool] = lambda series: series.compacted,
         listed: Callable[[], Collection[str]] = tuple,
     ) -> None:
-        """`on_lacking` is told of the items that a stalled worker needs and this relay lacks, and
-        whether it needs the later versions too. `listed` gives the addresses of the region's
-        workers in the cluster's file."""
+        """Makes a seeder.
+
+        `on_lacking` is called with the items that a stalled worker needs and this relay lacks, and
+        with whether the worker needs the later versions too. `listed` returns the addresses of the
+        region's workers in the cluster file.
+        """
         ahead = ReadAhead(read, lambda item: is_keyframe(locate(item)[0]))
         super().__init__(held, ahead.read)
         self.on_request = ahead.prepare
@@ -74,39 +78,46 @@ class Seeder(Uploader):
         self._new_tracker = partial(
             Tracker[Subscriber], rng, stall_s, self._spreading, self._held_back, self._rationed
         )
-        self._trackers = {0: self._new_tracker()}  # by the tag of their part
+        self._trackers = {0: self._new_tracker()}  # The keys are the parts' tags.
         self._part_tags: dict[Subscriber, int] = {}
         self._on_lacking, self._on_waiting = on_lacking, on_waiting
-        # In place of `on_lacking`, for a worker that needs no other item of the series.
+        # This replaces `on_lacking` for a worker that needs no other item of the series.
         self.on_lacking_the_rest: Callable[[Series, int], None] = lambda *_: None
-        # These two are for a keyframe that the relay has no room to keep.
+        # These two callbacks are for a keyframe that the relay has no room to keep.
         self.ahead_bytes: Callable[[Series], int] = lambda _: 0
         self.on_needed_ahead: Callable[[Series, int], None] = lambda *_: None
-        # What each stalled worker last asked for that had not arrived yet. Each bitmap is unpacked
-        # once: comparing it then costs no more than the length of what is really held.
+        # This is each stalled worker's last request for items that had not arrived yet. Each bitmap
+        # is unpacked once, so that a comparison costs no more than the length of what is really
+        # held.
         self._waiting_for: dict[Subscriber, tuple[Stalled, int]] = {}
         self._stall_s = stall_s
-        self._next_piece_due_s = -math.inf  # see `leave_to_spread`
-        self._awaited: dict[Subscriber, tuple[int, float]] = {}  # the last version named, and when
+        self._next_piece_due_s = -math.inf  # See `leave_to_spread`.
+        # This is the last version that each worker said it awaited, and when.
+        self._awaited: dict[Subscriber, tuple[int, float]] = {}
         self._is_keyframe = is_keyframe
-        self._gathering_at_s: dict[Subscriber, float] = {}  # when each last awaited a keyframe
+        # This is when each worker last awaited a keyframe.
+        self._gathering_at_s: dict[Subscriber, float] = {}
         self._listed = listed
         self._addresses: dict[Subscriber, str] = {}
-        self._stages: dict[int, int] = {}  # of each part that has a worker, by its tag
-        self._empty_at_s: dict[Subscriber, float] = {}  # when each last said that it has nothing
+        # This holds the stage count of each part that has a worker, by the part's tag.
+        self._stages: dict[int, int] = {}
+        # This is when each worker last said that it has no weights.
+        self._empty_at_s: dict[Subscriber, float] = {}
         self._allowance = Allowance()
-        self.has_withdrawn = False  # Its NIC is slow, and it has left the link to another relay.
-        self._late = Recent[Series, None](_MOST_LATE_SERIES)  # by some worker's word
+        # This is true if the relay's NIC is slow, and it has left the link to a sibling.
+        self.has_withdrawn = False
+        # Some worker has reported these series as late.
+        self._late = Recent[Series, None](_MOST_LATE_SERIES)
         held.listeners.append(self._on_change)
 
     def seed(
         self, item: Item, *more: Item, has_crossed: bool, has_sibling: Callable[[], bool] = bool
     ) -> None:
-        """Shows a new item to a few workers, unless it is of a compacted keyframe, which no worker
-        needs until it says so. The other pieces of its pack go to the same workers.
+        """Shows a new item, or the pieces of one pack, to a few workers.
 
-        A relay that has withdrawn seeds its sibling's pieces only to learn when its NIC has
-        recovered. Each seed waits for that slow NIC, so this stops once the version is late.
+        A compacted keyframe is not seeded, since no worker needs it until it asks. A relay that has
+        withdrawn seeds its sibling's pieces only to learn when its NIC has recovered. Each seed
+        waits for that slow NIC, so this seeding stops once the version is late.
         """
         is_in_the_way = self.has_withdrawn and not has_crossed and locate(item)[0] in self._late
         if is_compacted(item) or is_in_the_way:
@@ -165,7 +176,8 @@ class Seeder(Uploader):
             self.announce(locate(held[0])[0])
 
     def seed_among_waiting(self, piece: Item, *, has_crossed: bool) -> None:
-        """For a piece of an old keyframe, which the region's other workers would not take."""
+        """Seeds an old keyframe's piece among the workers that await a keyframe, since the region's
+        other workers would not take it."""
         since_s = now_s() - 2 * self._stall_s
         waiting = [it for it, at_s in self._gathering_at_s.items() if at_s > since_s]
         self.announce(locate(piece)[0])
@@ -173,8 +185,11 @@ class Seeder(Uploader):
             tracker.seed_among(piece, waiting, is_owner=has_crossed)
 
     def leave_to_spread(self, piece: Item, wait_s: float) -> None:
-        """While more keep coming its seeds may be behind, so it is left three times as long. A
-        worker with no peers makes that up when the link has finished."""
+        """Hides a piece from stalled workers for `wait_s`, so that it spreads among peers.
+
+        While more pieces keep coming the seeds may be behind, so the piece stays hidden for up to
+        three times as long. A worker with no peers makes up that time once the link has finished.
+        """
         loop, latest_s = asyncio.get_running_loop(), now_s() + 3 * wait_s
 
         def show() -> None:
@@ -202,8 +217,11 @@ class Seeder(Uploader):
         return self._tracker_of(subscriber).shown_to(subscriber, series)
 
     def _pack_bytes(self, connection: Channel, subscriber: Subscriber) -> int:
-        """A host of a replica takes its pieces in short bursts, so the rate of its own connection
-        says little. It may use an equal share of what this relay's busy connections carry."""
+        """Allows a pack as large as an equal share of what the relay's busy connections carry.
+
+        A host of a replica takes its pieces in short bursts, so its own connection's rate says
+        little.
+        """
         shared_bytes = self._allowance.size_bytes(
             self.count_sent_bytes, now_s(), self._count_sending
         )
@@ -223,7 +241,7 @@ class Seeder(Uploader):
             self._on_waiting(message)
             if message.has_nothing:
                 self._note_empty(subscriber, message.series)
-            if len(self._tracker_of(subscriber)) == 1:  # No peer can have its part.
+            if len(self._tracker_of(subscriber)) == 1:  # No peer can have the worker's part.
                 self._ask_what_is_next(subscriber, message.series)
         elif isinstance(message, Stalled) and message.is_ahead:
             self.on_needed_ahead(message.series, unpack(message.needed))
@@ -254,7 +272,10 @@ class Seeder(Uploader):
                     self._on_lacking(series, lacking, needs_later)
 
     def _ask_what_is_next(self, subscriber: Subscriber, series: Series) -> None:
-        """Otherwise only the few pieces that the worker awaits would cross, after each stall."""
+        """Asks a worker which pieces of an oversized keyframe it needs next.
+
+        Otherwise only the few pieces that it awaits would cross the link, after each stall.
+        """
         if ahead_bytes := self.ahead_bytes(series):
             subscriber.send(Lacking(series, ahead_bytes))
 
@@ -281,8 +302,12 @@ class Seeder(Uploader):
             self._awaited[subscriber] = series.version, now_s()
 
     def _note_empty(self, subscriber: Subscriber, keyframe: Series) -> None:
-        """An old keyframe usually crosses only after a stall, which gives workers that hold the
-        weights time to find this relay. There are none if all that are listed have nothing."""
+        """Records that a worker has no weights, and fetches the keyframe if no worker has any.
+
+        An old keyframe usually crosses only after a stall, which gives workers that hold the
+        weights time to connect. That wait is needless if all the listed workers are connected and
+        empty.
+        """
         self._empty_at_s[subscriber] = now_s()
         if len(self._empty_at_s) < len(self._subscribers):
             return
@@ -292,9 +317,11 @@ class Seeder(Uploader):
             self._on_lacking(keyframe, 0, True)
 
     def _do_most_await(self, version: int) -> bool:
-        """This version or an older one. One worker can't speak for its region: it may just be
-        unable to reach its peers. The others needn't have stalled, since what is fetched for the
-        first would keep them from it."""
+        """Returns whether most workers are waiting for this version or an older version.
+
+        One worker can't speak for its region, since it may just be unable to reach its peers. The
+        others needn't have stalled, since the fetches for the first would keep them from stalling.
+        """
         since_s = now_s() - 2 * self._stall_s
         count = sum(it <= version and at_s > since_s for it, at_s in self._awaited.values())
         return 2 * count > len(self._subscribers)
@@ -305,9 +332,10 @@ class Seeder(Uploader):
             return
         del self._waiting_for[subscriber]
         if not (held := held & ~self._spreading[series]):
-            return  # It has been waiting for the link, and its peers are not to blame.
+            return  # The worker has been waiting for the link, and its peers are not to blame.
         if self._rationed[series] and self._tracker_of(subscriber).is_alone(subscriber):
-            self._rescue(subscriber, stalled, held)  # It is in the queue, and this NIC is full.
+            # The worker is queued for this relay's NIC, which is saturated.
+            self._rescue(subscriber, stalled, held)
             return
         is_owed = bool(subscriber.owed)
         peers = self._tracker_of(subscriber).help(
@@ -342,8 +370,8 @@ class Seeder(Uploader):
             del self._trackers[tag]
 
     def _refresh_if_few(self, tracker: Tracker[Subscriber]) -> None:
-        """A part's only worker is shown everything, and one may just have become or ceased to be
-        that."""
+        """Announces again to a tracker's workers, if one may have become or ceased to be its part's
+        only worker. Such a worker is shown everything."""
         if len(tracker) <= 2:
             for subscriber in tracker:
                 self._announce_all_to(subscriber)

@@ -1,4 +1,4 @@
-"""Counts what a relay takes from the link."""
+"""This module counts the bytes that a relay downloads over the link."""
 
 import math
 
@@ -7,7 +7,7 @@ from weightrelay.protocol.reports import HISTORY_VERSIONS
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
 
-_WINDOW_S = 180  # two steps
+_WINDOW_S = 180  # This covers two training steps.
 
 
 class Traffic:
@@ -23,7 +23,7 @@ class Traffic:
             self._by_version[version] = self.crossed(version)[0] + size_bytes, now_s()
 
     def crossed(self, version: int) -> tuple[int, float]:
-        """Its bytes so far, and when the last of them came."""
+        """Returns the bytes downloaded so far for a version, and when the last of them came."""
         return self._by_version.get(version, (0, -math.inf))
 
     def bytes_per_s(self) -> int:

@@ -1,4 +1,5 @@
-"""Works out how long each version took to reach a relay's workers, from what they report."""
+"""This module computes how long each version took to reach a relay's workers, from their
+reports."""
 
 import math
 from collections.abc import Sequence
@@ -19,17 +20,17 @@ from weightrelay.storage.history import VersionHistory, check_asker, packed
 
 @dataclass(slots=True)
 class Timed:
-    """What a worker has reported, and when."""
+    """This holds what a worker has reported, and when."""
 
-    report: Report  # the first that named its present version
+    report: Report  # This is the first report that named the worker's current version.
     reported_at_s: float
-    condition: Condition  # the latest
+    condition: Condition  # This is the latest condition.
     connected_at_s: float = field(default=0.0, kw_only=True)
-    # When it first served, which is infinite until it has.
+    # This is when the worker first served, and is infinite until then.
     started_at_s: float = field(default=-math.inf, kw_only=True)
 
     def ended_s(self, since_s: float = 0.0) -> dict[str, float]:
-        """When each stage of its version ended, counted from `since_s` on the relay's clock."""
+        """Returns when each stage ended, counted from `since_s` on the relay's clock."""
         at_s = self.reported_at_s - since_s
         return {stage: at_s - ago_s for stage, ago_s in self.report.ago_s.items()}
 
@@ -37,8 +38,8 @@ class Timed:
 class VersionTimes:
     def __init__(self, folder: Path, watcher: HeadWatcher, traffic: Traffic) -> None:
         self._watcher, self._traffic = watcher, traffic
-        # Times here are on this relay's clock, since its idea of when the commit was may improve.
-        # Those in the history's copies count from the commit.
+        # These times are on this relay's clock, since its estimate of the commit time may improve.
+        # The times in the history's copies count from the commit.
         self._open = Recent[int, Spread](HISTORY_VERSIONS)
         self.history = VersionHistory(folder, Spread)
 
@@ -69,7 +70,7 @@ class VersionTimes:
         return packed(Spreads(spreads, waiting, state.version, len(connected), state.origin))
 
     def note_served(self, entry: Timed, counted_version: int) -> None:
-        """A version that was skipped is served by the next."""
+        """Records that a worker serves a version, which also counts for the versions it skipped."""
         ended_at_s, served = entry.ended_s(), entry.condition.version
         for version, spread in self._open.items():
             is_new = counted_version < version <= served
@@ -81,7 +82,10 @@ class VersionTimes:
                 self._record(spread)
 
     def is_timed(self, entry: Timed, version: int) -> bool:
-        """Whether it had connected and started by the commit. Nobody starts before version 1."""
+        """Returns whether a worker's time counts, because it was up by the version's commit.
+
+        For version 1 it need only have connected, since no worker can start serving earlier.
+        """
         since_s = max(entry.connected_at_s, entry.started_at_s if version > 1 else -math.inf)
         return since_s <= self._watcher.committed_at_s.get(version, -math.inf)
 
@@ -92,7 +96,8 @@ class VersionTimes:
         if (committed_at_s := self._watcher.committed_at_s.get(spread.version)) is None:
             return
         spread.link_bytes, crossed_at_s = self._traffic.crossed(spread.version)
-        if spread.link_bytes and crossed_at_s <= spread.served_s:  # Later ones are for new workers.
+        # Bytes that crossed later were for new workers.
+        if spread.link_bytes and crossed_at_s <= spread.served_s:
             spread.relay_s["cross"] = crossed_at_s
         relay_s, worker_s = (
             {stage: round(at_s - committed_at_s, 4) for stage, at_s in times.items()}
