@@ -1,1 +1,1 @@
-"""Where versions are kept, on disks and in S3, and how bits are rebuilt from them."""
+"""This package stores versions on disks and in S3, and rebuilds weights from them."""

@@ -1,7 +1,8 @@
-"""Where pieces and manifests are kept: a folder for each attempt, a file for each pack or piece.
+"""This module defines the interface of a blob store, which holds pieces and manifests.
 
-On a disk (`disk.py`), or in a bucket (`bucket.py`). Every method blocks, and may be called from any
-thread.
+A blob store is on a disk (`disk.py`) or in a bucket (`bucket.py`). It has a folder for each
+attempt, and a file for each pack or piece. A file's own name is called its *leaf*. Every method
+blocks, and may be called from any thread.
 """
 
 import contextlib
@@ -18,7 +19,7 @@ _PACK_LEAF = re.compile(r"p[0-9]{1,6}(_[0-9]{1,6})+")
 
 
 class BlobStore(ABC):
-    """An item appears whole, and the place itself is the only record of what is held."""
+    """Each item appears atomically, and there is no index: the files alone say what is held."""
 
     @abstractmethod
     def holds(self, item: Item) -> bool: ...
@@ -31,22 +32,23 @@ class BlobStore(ABC):
 
     @abstractmethod
     def put(self, item: Item, data: bytes | bytearray) -> None:
-        """The caller has checked `data`."""
+        """Stores an item, which the caller must have checked."""
 
     @abstractmethod
     def read(self, item: Item) -> bytes:
-        """Raises Missing for a damaged item too, which is then no longer held."""
+        """Returns an item. A damaged item raises Missing too, and is then no longer held."""
 
     @abstractmethod
     def discard(self, item: Item) -> None:
-        """For one that is intact in itself, but not what belongs under its name."""
+        """Drops an item that passes its checksum, but is not the item that its name says."""
 
     def set_aside(self, attempt: Attempt) -> list[Item]:
-        """Those that have failed a read. They are not held unless `recover` finds them intact."""
+        """Lists the items that have failed a read. They are not held until `recover` succeeds."""
         return []
 
     def recover(self, item: Item) -> bool:
-        """Reads one that was set aside, and says whether it is held again. Raises Unreadable."""
+        """Rereads an item that was set aside, and returns whether it is held again. This raises
+        Unreadable if the disk fails the read."""
         return False
 
     @abstractmethod
@@ -72,14 +74,15 @@ class BlobStore(ABC):
         return [item for item in self.missing_items(step) if isinstance(item, PieceName)]
 
     def missing_items(self, step: Step) -> list[Item]:
-        """Its manifest too."""
+        """Returns the step's missing pieces, and its manifest if that is missing too."""
         return missing_among(step, step.piece_chunks, self._leaves(step.manifest.attempt))
 
 
 def missing_among(step: Step, indexes: Iterable[int], leaves: list[str]) -> list[Item]:
-    """Returns the step's manifest and those of these pieces that no leaf is named for."""
+    """Returns those of these pieces, and the step's manifest, that are not among the leaves."""
     held = set(leaves)
-    prefix = step.piece(0).leaf.removesuffix("0")  # A name for each would cost ten times more.
+    # Making a `PieceName` for each piece would cost ten times more.
+    prefix = step.piece(0).leaf.removesuffix("0")
     pieces = [step.piece(index) for index in indexes if f"{prefix}{index}" not in held]
     return [*([] if MANIFEST in held else [step.manifest.attempt]), *pieces]
 

@@ -1,11 +1,14 @@
-"""Pieces, manifests and word of the log in an S3 bucket, which all of a cluster's stores share.
+"""This module keeps pieces, manifests and the log's high-water marks in an S3 bucket.
 
-    PREFIX/CLUSTER/attempts/ATTEMPT/{manifest,p0,p16_32_48,k0,...}
-    PREFIX/CLUSTER/seen/EPOCH-REVISION-VERSION[-prepared]    if the next version is
-    PREFIX/CLUSTER/links/SEGMENT/STORE
-    PREFIX/CLUSTER/trials/NAME
+All of a cluster's stores share the bucket. Under PREFIX/CLUSTER, its keys are:
 
-An object appears whole, by one PUT. Every method blocks, and may be called from any thread.
+- attempts/ATTEMPT/{manifest,p0,p16_32_48,k0,...}
+- seen/EPOCH-REVISION-VERSION, which ends in -prepared if the next version is prepared
+- links/SEGMENT/STORE
+- trials/NAME
+
+An object appears atomically, by one PUT. It is *proven* once this store has read it back intact.
+Every method blocks, and may be called from any thread.
 """
 
 import contextlib
@@ -43,31 +46,33 @@ _MARKS_KEPT = 8
 _MARK_KEY = re.compile(r"seen/(0[0-9]{18})-(0[0-9]{18})-([0-9]{19})(-prepared)?")
 
 
-Stamps = dict[str, dict[str, Stamp | None]]  # by attempt, and then by the object's own name
+Stamps = dict[str, dict[str, Stamp | None]]  # The keys are the attempt, and then the object's leaf.
 
 
 class BucketBlobStore(BlobStore):
-    """A damaged object is never deleted: the fault may be the read's, and this the last copy.
+    """This blob store keeps its items in the bucket.
 
-    This store just takes its damaged items for missing, until it has been read intact or put again.
+    A damaged object is never deleted, since the read may be at fault and the object may be the last
+    copy. Its damaged items count as missing until the object is read intact or uploaded again.
     """
 
     def __init__(self, bucket: Bucket) -> None:
         self._bucket = bucket
-        self.damaged: dict[BucketObject, set[Item]] = {}  # with the items that are hit
-        self.intact: Stamps = {}  # as each object was when it was last read
-        self.change_count = 0  # of those
-        self._packs: dict[Attempt, PackTable] = {}  # that have been listed, or are expected
-        self._first_reads = WeakValueDictionary[BucketObject, Any]()  # a lock for each
-        # As of each series' last listing: its unproven objects, or that it lacked nothing.
+        # Each damaged object maps to its affected items.
+        self.damaged: dict[BucketObject, set[Item]] = {}
+        self.intact: Stamps = {}  # This has each object's stamp as of its last read.
+        self.change_count = 0  # This counts the changes to `intact`.
+        self._packs: dict[Attempt, PackTable] = {}  # These packs have been listed, or are expected.
+        # This holds a lock for each pack's first read.
+        self._first_reads = WeakValueDictionary[BucketObject, Any]()
+        # As of each series' last listing, these hold its unproven objects, or that it was complete.
         self._unproven: dict[Series, set[str]] = {}
         self._whole: set[Series] = set()
 
-    # Proving that a version is there.
+    # These methods prove that a version is in the bucket.
 
     def unproven_items(self, step: Step) -> list[Item]:
-        """Those that are missing, or are in an object that has not been read intact since it last
-        changed."""
+        """Returns the items that are missing, or whose object has changed since it was proven."""
         attempt = step.manifest.attempt
         items: list[Item] = [attempt, *step.pieces()]
         expected = {pack.leaf if (pack := self._pack_of(it)) else _leaf_of(it) for it in items}
@@ -89,14 +94,14 @@ class BucketBlobStore(BlobStore):
         return lacking
 
     def was_whole(self, step: Step) -> bool:
-        """Whether its last listing lacked nothing, and no damage has been found since."""
+        """Returns whether the step was complete when last listed, with no damage found since."""
         return Series(step.manifest.attempt, step.compacted) in self._whole
 
     def objects_of(
         self, items: list[Item], on_disk: Callable[[Item], list[Item]]
     ) -> list[BucketObject]:
         """Returns the objects to prove for these unproven items: those that were listed, or else
-        those to upload. `on_disk` gives the pack in which this store keeps an item."""
+        those to upload. `on_disk` returns the pack in which this store keeps an item."""
         listed: dict[Item, list[BucketObject]] = {}
         for series in {locate(item)[0] for item in items}:
             for leaf in self._unproven.get(series, ()):
@@ -110,11 +115,11 @@ class BucketBlobStore(BlobStore):
         return BucketObject(pack.attempt, pack.leaf) if pack else BucketObject.of(on_disk(item))
 
     def expect(self, name: BucketObject) -> None:
-        """Notes where some pieces are, or are about to be uploaded."""
+        """Records that a pack is in the bucket, or is about to be uploaded."""
         self._note_listing(name.attempt, [name.leaf])
 
     def proven_items(self, is_wanted: Callable[[int], bool]) -> Iterator[Item]:
-        """Those of the wanted versions that were intact when they were last read."""
+        """Yields the wanted versions' items that were intact when they were last read."""
         for name, stamps in self.intact.copy().items():
             if is_wanted((attempt := Attempt.parse(name)).version):
                 read = (leaf for leaf, stamp in stamps.copy().items() if stamp)
@@ -131,7 +136,7 @@ class BucketBlobStore(BlobStore):
             self._unproven.pop(series, None)
             self._whole.discard(series)
 
-    # Objects.
+    # These methods work on whole objects.
 
     def objects(self, attempt: Attempt) -> list[BucketObject]:
         self._note_listing(attempt, leaves := self._bucket.sizes_in(f"attempts/{attempt}"))
@@ -152,7 +157,7 @@ class BucketBlobStore(BlobStore):
         self.expect(name)
 
     def read_object(self, name: BucketObject) -> dict[Item, memoryview]:
-        """Returns its intact items, and notes whether it is damaged. Raises Missing."""
+        """Returns an object's intact items, and records any damage. Raises Missing."""
         data, stamp = self._bucket.get_stamped(name.key)
         found = name.intact_in(data)
         sizes_bytes = list(map(len, found.values()))
@@ -194,7 +199,7 @@ class BucketBlobStore(BlobStore):
             return None
         return table.find(item.index) if (table := self._packs.get(item.attempt)) else None
 
-    # Items.
+    # These methods work on items.
 
     def holds(self, item: Item) -> bool:
         for name in self._copies_of(item):
@@ -227,7 +232,7 @@ class BucketBlobStore(BlobStore):
         raise Missing(trouble)
 
     def _copies_of(self, item: Item) -> Iterator[BucketObject]:
-        """Yields the objects that may have it. The folder is listed only after the likely ones."""
+        """Yields the objects that may hold an item. It tries the likely ones before a listing."""
         pack = self._pack_of(item)
         likely = [BucketObject(pack.attempt, pack.leaf)] if pack else []
         yield from (likely := [*likely, BucketObject.of([item])])
@@ -238,8 +243,11 @@ class BucketBlobStore(BlobStore):
             )
 
     def _read_from(self, name: BucketObject, item: Item) -> bytes | memoryview | None:
-        """A pack is read whole once, which proves it and shows where its pieces lie. After that, a
-        piece takes a ranged read."""
+        """Reads an item from an object, or returns None if the item is damaged.
+
+        A pack is read whole once, which proves it and shows its pieces' offsets. After that, a
+        piece takes a ranged read.
+        """
         if not (name.is_pack and isinstance(item, PieceName)):
             return self.read_object(name).get(item)
         with self._first_reads.setdefault(name, threading.Lock()):
@@ -254,7 +262,7 @@ class BucketBlobStore(BlobStore):
         self._note_damage(name, {item, *self.damaged.get(name, ())})
 
     def remove(self, attempt: Attempt) -> None:
-        """The manifest goes first, so that `restore` can't take what is left for a version."""
+        """Deletes an attempt, manifest first, so `restore` can't take the rest for a version."""
         folder = f"attempts/{attempt}"
         self._bucket.delete([f"{folder}/{MANIFEST}"])
         self._bucket.delete([f"{folder}/{leaf}" for leaf in self._bucket.sizes_in(folder)])
@@ -282,24 +290,27 @@ def _leaf_of(item: Item) -> str:
 
 
 class BucketHighWaterMarks:
-    """How far the log has been seen to go. Each state has its own object, so none undoes another.
+    """This class records in the bucket how far the stores have seen the log advance.
 
-    Any mark can make a store refuse a log, and `restore` skip numbers. Only one that a store has
-    signed may tell `restore` what was committed.
+    Each log state has its own object, so no write undoes another. Any mark can make a store refuse
+    a log, and make `restore` skip version numbers. Only a mark that a store has signed may tell
+    `restore` what was committed.
     """
 
     def __init__(self, bucket: Bucket, sign: envelope.Sign = envelope.unsigned) -> None:
         self._bucket = bucket
         self._sign = sign
-        # By their names, as of the last `newest`. It is all that a damaged mark still tells.
+        # The last `newest` took these from the marks' names, which even a damaged mark still has.
         self.highest_version = self.highest_epoch = 0
-        self.seal: tuple[bytes, bytes] | None = None  # that mark's hash and signature
+        # This is the newest mark's hash and signature.
+        self.seal: tuple[bytes, bytes] | None = None
 
     def newest(self, seen: LogState | None = None) -> LogState | None:
-        """A caller that has `seen` the log go as far as any mark replaces one that can't be read.
+        """Returns the newest mark, or None if there is no mark.
 
-        Some servers hang on an object that they find damaged. Any other caller has to fail, since
-        that can't be told from a timeout, and the mark may be the only word of a lost commit.
+        Some servers hang on an object that they find damaged. If the caller has `seen` the log go
+        as far as any mark, such a mark is replaced. Otherwise this raises, since the hang looks
+        like any timeout, and the mark may be the only record of a lost commit.
         """
         keys = self._keys()
         names = list(filter(None, map(_MARK_KEY.fullmatch, keys)))
@@ -319,14 +330,14 @@ class BucketHighWaterMarks:
                     raise
                 self.add(seen)
                 return seen
-        # With none intact, a name still says enough that a lost log is not taken for a new one.
+        # If no mark is intact, a name alone still keeps a lost log from being taken for a new log.
         for name in names:
             return LogState(self._bucket.cluster_name, int(name[1]), int(name[2]))
         return None
 
     def owner(self) -> LogState | None:
-        """The newest mark that tells of which log it is. An older one does as well as the newest,
-        so a read that fails counts only if none succeeds."""
+        """Returns the newest mark that identifies its log. An older mark serves as well as the
+        newest, so a failed read is raised only if no read succeeds."""
         failure = None
         for key in self._keys():
             try:
@@ -348,7 +359,8 @@ class BucketHighWaterMarks:
                 opened = envelope.unseal(self._bucket.get(key), key)
                 verify(opened.body_hash, opened.signature)
                 mark = messages.decode(bytes(opened.body), LogState)
-                if key == _mark_key(mark):  # Otherwise it is a copy, which hides newer ones.
+                # Under another key it is a copy, which would hide newer marks.
+                if key == _mark_key(mark):
                     return mark
         return None
 
@@ -356,7 +368,8 @@ class BucketHighWaterMarks:
         self._put(state, envelope.seal([messages.encode(state)], self._sign))
 
     def add_epoch(self, epoch: int, origin: Attempt | None = None) -> None:
-        """A restore's, which ends every earlier log. It tells of no commit, so it is not signed."""
+        """Records a restore's epoch, which ends every earlier log. The mark names no commit, so it
+        is not signed."""
         state = LogState(self._bucket.cluster_name, epoch, origin=origin)
         self._put(state, messages.seal(state))
 
@@ -388,7 +401,8 @@ def _decided_version(name: re.Match[str]) -> int:
 
 
 def _has_reached(seen: LogState, key: str) -> bool:
-    """A log that has gone back makes up its revisions with new fences, but can't commit."""
+    """Returns whether `seen` is as far as a mark. Versions are compared too, since a log that has
+    gone back can regain its revisions through new fences, but can't commit."""
     name = _MARK_KEY.fullmatch(key)
     if not name:
         return False
@@ -396,7 +410,7 @@ def _has_reached(seen: LogState, key: str) -> bool:
 
 
 def try_bucket(cluster: Cluster) -> None:
-    """Does all that a store needs to, and raises unless the bucket shows each change at once."""
+    """Tries each operation that a store needs, and raises unless the bucket is consistent."""
     bucket, name, data = Bucket(cluster), secrets.token_hex(8), secrets.token_bytes(1024)
     bucket.put(f"trials/{name}", data)
     try:
@@ -405,7 +419,7 @@ def try_bucket(cluster: Cluster) -> None:
         bucket.delete([f"trials/{name}"])
     if not shown or name in bucket.sizes_in("trials"):
         raise BadConfig(f"{bucket.url} doesn't show a change at once: use another kind of bucket")
-    try:  # Each upload begins so.
+    try:  # Each upload begins with such a request for a missing key.
         bucket.size_bytes(f"trials/{name}")
     except Missing:
         return

@@ -1,4 +1,4 @@
-"""Sends requests to an S3 bucket, and turns their failures into errors of this package.
+"""This module sends requests to an S3 bucket, and turns failures into this package's errors.
 
 Every method blocks, and may be called from any thread.
 """
@@ -20,18 +20,18 @@ from weightrelay.storage.bucket_options import client_options, s3_config
 
 T = TypeVar("T")
 
-# A request that hangs must leave `publish` the time to try it again.
+# A request that hangs must leave `publish` the time to retry it.
 _TIMEOUT_SHARE = 1 / 3
 _SILENCES = {"Timeout": "no answer in time", "Connect": "no connection"}
 _THROTTLED = re.compile(r"status code: 429|<Code>SlowDown<")
-_THROTTLED_PAUSE_S = (1.0, 1.5)  # Some buckets take one write a second to a key.
-_MAX_REQUESTS = 256  # at once, including those that have lost to a hedge
+_THROTTLED_PAUSE_S = (1.0, 1.5)  # Some buckets allow one write a second to a key.
+_MAX_REQUESTS = 256  # This many may be in flight, including those that have lost to a hedge.
 _PAGE_KEYS = 1000  # S3 lists no more in one reply.
 _PAGES_AT_ONCE = 32
 
 
 class Stamp(NamedTuple):
-    """What a listing shows of an object's contents."""
+    """This is what a listing shows of an object's contents."""
 
     size_bytes: int
     e_tag: str
@@ -42,10 +42,11 @@ class Stamp(NamedTuple):
 
 
 class Bucket:
-    """The objects under a cluster's own prefix. Credentials come from the environment."""
+    """This class accesses the objects under a cluster's prefix, with credentials from the
+    environment."""
 
     def __init__(self, cluster: Cluster) -> None:
-        from obstore.store import S3Store  # Most nodes never need it.
+        from obstore.store import S3Store  # Most nodes never need this import.
 
         assert cluster.bucket is not None
         self.cluster_name = cluster.cluster
@@ -81,8 +82,8 @@ class Bucket:
             return bytes(self._hedged("GET", key, get))
 
     def size_bytes(self, key: str) -> int:
-        """An answer to HEAD has no body, so a bucket that has gone is Missing too. The upload that
-        follows tells the two apart."""
+        """Returns an object's size. A reply to HEAD has no body, so a deleted bucket raises Missing
+        too. The upload that follows tells the two cases apart."""
         with self._asking(Missing):
             return self._hedged("HEAD", key, partial(self._store.head, key))["size"]
 
@@ -95,7 +96,7 @@ class Bucket:
         from obstore.exceptions import BaseError
 
         put = partial(self._store.put, key, data, use_multipart=False)
-        # An object of links grows, so a request that lost to a hedge could undo a later write.
+        # An object under links/ grows, so a request that lost to a hedge could undo a later write.
         send = put if key.startswith("links/") else partial(self._hedged, "PUT", key, put)
         deadline_s = time.monotonic() + self.timeout_s / 2
         while True:
@@ -151,7 +152,8 @@ class Bucket:
         return [path.rpartition("/")[2] for path in self._list(folder)["common_prefixes"]]
 
     def probe(self) -> None:
-        """Raises unless it can be written, listed and read. A server may manage only some."""
+        """Raises unless the bucket can be written, listed and read, each of which may fail
+        alone."""
         self.put("trials/probe", bytes(1))
         self.sizes_in("trials")
         self.get("trials/probe")
@@ -161,8 +163,10 @@ class Bucket:
             return self._hedged("LIST", folder, partial(self._store.list_with_delimiter, folder))
 
     def _hedged(self, method: str, key: str, request: Callable[[], T]) -> T:
-        """Keeps a hedger for each method and top folder, since their latencies differ. A delete is
-        never hedged: the request that lost could remove an object that was uploaded since."""
+        """Sends a hedged request. Each method and top folder has its own latency estimate.
+
+        A delete is never hedged, since the losing request could remove an object uploaded later.
+        """
         kind = method, key.partition("/")[0]
         hedger = self._hedgers.get(kind) or self._hedgers.setdefault(kind, Hedger(self._requests))
         return hedger.call(request)
@@ -179,14 +183,15 @@ class Bucket:
             if re.search(r"status code: 40[13]", text):
                 advice = "check the stores' AWS credentials and clocks"
                 raise Forbidden(f"the bucket {self.url} refuses ({reason}): {advice}") from None
-            if reason.startswith("NoSuchBucket"):  # No object of it may be taken for lost.
+            # This must not be taken for the loss of an object.
+            if reason.startswith("NoSuchBucket"):
                 raise Unavailable(f"the bucket {self.url} does not exist ({reason})") from None
             kind = if_not_found if isinstance(error, FileNotFoundError) else Unavailable
             raise kind(f"the bucket {self.url} fails: {reason}") from None
 
 
 def _reason(text: str, details: str) -> str:
-    """obstore's error in a few words. Only its details tell a silent server from a dead one."""
+    """Summarizes obstore's error. Only `details` tells a silent server from a dead server."""
     said = re.search(r"<Code>(\w{1,60})<", text)
     said = said or re.search(r"(?:HTTP error|status code): ([^:\n]{1,60})", text)
     if not said:

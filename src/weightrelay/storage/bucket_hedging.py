@@ -1,8 +1,8 @@
-"""Sends a request to the bucket a second time if the first seems to have stalled.
+"""This module hedges a request to the bucket: it sends a second if the first seems stalled.
 
 A version waits for thousands of requests, so the slowest of them sets its latency. Two limits keep
 hedging from adding to the load of a bucket that is merely slow: the delay follows the recent
-latency, and each hedge is paid for by earlier answers. See journal/bucket-latency.md.
+latency, and earlier answers earn the budget for each hedge. See journal/bucket-latency.md.
 """
 
 import statistics
@@ -30,7 +30,7 @@ class Hedger:
         self._min_delay_s = min_delay_s
         self._lock = threading.Lock()
         self._latencies_s = deque[float](maxlen=_LATENCIES_KEPT)
-        self._credit = _MAX_SAVED_HEDGES * _ANSWERS_PER_HEDGE  # in answers
+        self._credit = _MAX_SAVED_HEDGES * _ANSWERS_PER_HEDGE  # The unit is one answer.
 
     def call(self, request: Callable[[], T]) -> T:
         """Returns the first answer to `request`, which must be safe to repeat and to finish late.

@@ -1,6 +1,6 @@
-"""An object in an attempt's folder of the bucket: a manifest, a lone piece, or a pack of pieces.
+"""This module names and checks the bucket's objects: manifests, lone pieces and packs.
 
-It has the name and the bytes of the same file on a store's disk. A name therefore has only one
+An object has the same name and bytes as the file on a store's disk. A name therefore has only one
 content, whichever store uploads it.
 """
 
@@ -57,7 +57,7 @@ class BucketObject(NamedTuple):
         return packed or [PieceName.parse(str(self.attempt), self.leaf)]
 
     def intact_in(self, data: bytes) -> dict[Item, memoryview]:
-        """Returns those of its items that pass their checksums, in order."""
+        """Returns those of the object's items that pass their checksums, in order."""
         found: dict[Item, memoryview] = {}
         if self.is_pack:
             names = [it for it in self.items if isinstance(it, PieceName)]

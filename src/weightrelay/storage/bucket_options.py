@@ -1,8 +1,9 @@
-"""Builds obstore's options so that cluster.toml alone decides where the weights go.
+"""This module builds obstore's options so that cluster.toml alone decides where the weights go.
 
 obstore reads every AWS_* variable, and its HTTP client reads the proxy variables. A host may set
-those for other programs. Credentials are meant to come from there. For a variable that would move
-the objects, the configuration wins, and the variable is refused if the configuration is silent.
+those for other programs. Credentials are meant to come from the environment. But if a variable
+would redirect the objects, the configuration overrides it, or refuses it if the configuration is
+silent.
 """
 
 import os
@@ -15,7 +16,7 @@ from weightrelay.runtime.logging import logger
 _ENDPOINTS = ("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "AWS_ENDPOINT")
 _VIRTUAL_HOSTED = "AWS_VIRTUAL_HOSTED_STYLE_REQUEST"
 _FALSE = ("", "0", "false", "off", "no", "n")
-# Naming any proxy makes the client ignore those of the environment, and this one serves no host.
+# Naming any proxy makes the client ignore the environment's. This dummy proxy excludes every host.
 _NO_PROXY = {"proxy_url": "http://proxy.invalid", "proxy_excludes": "*,0.0.0.0/0,::/0"}
 
 
@@ -40,12 +41,15 @@ def s3_config(bucket: BucketSettings) -> Any:
         )
     return config | {
         "endpoint": bucket.endpoint,
-        "aws_endpoint_url_s3": bucket.endpoint,  # obstore prefers this one, even a variable's.
+        "aws_endpoint_url_s3": bucket.endpoint,  # obstore prefers this key, even from a variable.
         "virtual_hosted_style_request": bool(bucket.virtual_hosted),
     }
 
 
 def client_options(bucket: BucketSettings) -> Any:
-    """Keeps plain HTTP away from proxies, which could read the weights. HTTPS may use HTTPS_PROXY,
-    since the proxy then only passes on a connection whose certificate is still checked."""
+    """Returns options that keep plain HTTP away from proxies, which could read the weights.
+
+    HTTPS may use HTTPS_PROXY, since the proxy only tunnels a connection whose certificate is still
+    checked.
+    """
     return {"allow_http": True, **_NO_PROXY} if bucket.is_plaintext else {"allow_http": False}

@@ -1,8 +1,6 @@
-"""What stores and relays have in common: they hold pieces, serve them, compact them and expire
-them.
+"""This module is common to stores and relays: it holds, serves, compacts and deletes pieces.
 
-The two differ in where a missing piece comes from, which is the `Upstream`, and in whether a piece
-must reach the disk.
+They differ in where a missing piece comes from (the `Upstream`), and in whether it must be durable.
 """
 
 import asyncio
@@ -38,10 +36,10 @@ from weightrelay.weights.layout import as_column
 
 T = TypeVar("T")
 
-# Given an item and about its size, it has the item fetched and handed to `PieceCache.accept`.
+# An `Upstream` gets an item and its rough size, and has it fetched and passed to `accept`.
 Upstream = Callable[[Item, int], Awaitable[None]]
 
-_SIGNATURE_COST_BYTES = 384 << 10  # Checking a signature takes about as long as hashing this.
+_SIGNATURE_COST_BYTES = 384 << 10  # A signature check costs about as much as hashing this much.
 
 
 class PieceCache:
@@ -57,12 +55,12 @@ class PieceCache:
         memory_bytes: int = 0,
         copy_compacted: Callable[[PieceName], Awaitable[bool]] | None = None,
     ) -> None:
-        """`may_compact` says whether a version's keyframe may be made here rather than fetched.
+        """Makes a cache. `may_compact` says whether a keyframe may be computed here, not fetched.
 
         `copy_compacted`, if given, is tried before a piece is compacted here. It returns whether it
-        has fetched the piece from a node that has made it already.
-        `repair_upstream`, if given, fetches the pieces from which a requested chunk is made.
-        `memory_bytes` limits the pieces that a relay holds in memory. A durable cache holds none.
+        has fetched the piece from a node that has made it already. `repair_upstream`, if given,
+        fetches the pieces from which a requested chunk is made. `memory_bytes` limits the pieces
+        that a relay holds in memory. A durable cache holds none.
         """
         self.blobs = blobs
         self._open_manifest = partial(open_manifest, keys)
@@ -73,10 +71,10 @@ class PieceCache:
         self._manifests: dict[Attempt, Manifest] = {}
         self._reads = DiskReads(blobs)
         self._removing = asyncio.Lock()
-        self._openings = SingleFlight[Attempt, Manifest]()  # Every piece asked for wants it.
+        self._openings = SingleFlight[Attempt, Manifest]()  # Concurrent loads share one read.
         self._flights = SingleFlight[Item, bool]()
         self._compactor = Compactor(self)
-        # What it announces. Files may go without notice, which `_prune` makes up for.
+        # These items are announced. Files may vanish without notice, which `_prune` corrects.
         self.held = ItemSet(item for attempt in blobs.attempts() for item in blobs.items(attempt))
         self.memory = MemoryCache(
             0 if blobs.durable else memory_bytes, self._write_pack, self.held.discard
@@ -89,7 +87,7 @@ class PieceCache:
             web.get("/filler", Filler().get),
         ]
 
-    # What it supplies, to other nodes and to its own compactions.
+    # These methods supply items, to other nodes and to this node's compactions.
 
     async def manifest(self, attempt: Attempt) -> Manifest:
         if attempt not in self._manifests:
@@ -108,7 +106,7 @@ class PieceCache:
         return self._manifests.get(attempt)
 
     async def manifest_on_disk(self, entry: Entry) -> Manifest | None:
-        """Also one that the log has released. Nothing is fetched for it."""
+        """Reads a manifest from the disk, even if the log has released it. Nothing is fetched."""
         attempt = entry.attempt
         try:
             manifest = await in_thread(
@@ -128,7 +126,7 @@ class PieceCache:
         )
 
     async def obtain(self, item: Item, upstream: Upstream | None = None) -> None:
-        """Sees that it is held. However many ask at once, it is fetched or compacted once."""
+        """Ensures that an item is held. Concurrent calls share one fetch or compaction."""
         if self._holds(item):
             self.held.add(item)
             return
@@ -175,7 +173,7 @@ class PieceCache:
         async def accept(item: Item) -> None:
             opened[item] = await self.accept(item, pack[item], readers)
 
-        # A lone item's caller goes on in the turn in which that is announced.
+        # With no task in between, a lone item's caller resumes in the turn that announces it.
         await (gather_or_cancel(*map(accept, pack)) if len(pack) > 1 else accept(*pack))
         return [piece for piece in opened.values() if piece]
 
@@ -195,11 +193,9 @@ class PieceCache:
                 self.held[series] |= bits
 
     async def accept(self, item: Item, data: Data, readers: int = 0) -> Piece | None:
-        """Checks, writes and announces what another node has sent. Returns it opened, if it is a
-        piece.
+        """Checks, writes and announces an item from another node, and returns it if it is a piece.
 
-        `readers` is the number of nodes that are about to request the item, for which it stays in
-        memory.
+        The item stays in memory for `readers`, the number of nodes that are about to request it.
         """
         manifest, is_written = self._manifests.get(attempt_of(item)), False
         piece: Piece | None = None
@@ -215,7 +211,7 @@ class PieceCache:
         try:
             await self._on_file(item, check_and_write)
         except NoSpace:
-            # It takes the chain's manifests to tell what is garbage, and so to make room.
+            # Keep a manifest in memory, since garbage collection needs it in order to make room.
             if isinstance(item, Attempt) and manifest:
                 self._manifests[item] = manifest
             raise
@@ -229,11 +225,11 @@ class PieceCache:
         return piece
 
     async def put(self, item: Item, data: bytes | memoryview) -> None:
-        """A required write, of what the caller has checked."""
+        """Makes a required write of an item that the caller has checked."""
         await self._on_file(item, partial(self.blobs.put, item, data))
 
     async def blocks(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
-        """See `uploader.Read`."""
+        """Yields an item's blocks, as an `uploader.Read`."""
         if (data := self.memory.serve(item)) is not None:
             yield data, True
             return
@@ -247,23 +243,23 @@ class PieceCache:
             raise
 
     async def read_more(self, items: Sequence[Item], room_bytes: int) -> list[memoryview]:
-        """See `uploader.ReadMore`. What must come from the disk is read in one job."""
+        """Acts as an `uploader.ReadMore`. The items that are on the disk are read in one job."""
         if items[0] in self.memory:
             return self.memory.serve_more(items, room_bytes)
         return await self._reads.read_more(items, room_bytes)
 
-    # Upkeep.
+    # These methods compact, collect garbage and scrub.
 
     async def reserve(self, step: Step) -> None:
-        """Sets room aside for a step, if it is optional here. Raises NoSpace."""
+        """Reserves disk space for an optional compacted keyframe, or raises NoSpace."""
         if step.compacted and self._is_optional(step.piece(0)):
             size_bytes = compaction_bytes(self._state(), step.manifest)
             await in_thread(None, self.blobs.reservations.reserve, step, size_bytes)
 
     async def compact_again(self, step: Step, name: PieceName) -> None:
-        """A piece that no other node supplies, if the keyframe before it is held here.
+        """Recomputes a piece that no other node supplies, if the previous keyframe is held here.
 
-        `obtain` must not do this: compactions call that, and could all wait for each other's turn.
+        `obtain` must not do this, because compactions call `obtain`, and could then deadlock.
         """
         if not self._holds(name):  # It may have been copied since the caller looked.
             await self._compact(step, name, is_lost=True)
@@ -273,8 +269,7 @@ class PieceCache:
         self._compactor.forget()
 
     async def collect(self, state: LogState, spared: Container[int] = ()) -> None:
-        """Deletes what `state` shows to be garbage, but for the `spared` versions. Making space
-        needs no other node."""
+        """Deletes garbage, except the `spared` versions. The first passes need no other node."""
         await self.remove(lambda it: is_garbage(it, state, None) and it.version not in spared)
         await in_thread(None, self._remove_superseded, state, spared)
         self._prune()
@@ -282,7 +277,7 @@ class PieceCache:
             await self.remove(await self.find_garbage(state, spared))
 
     async def chain(self, state: LogState) -> set[Attempt] | None:
-        """The attempts from the floor to the head, if there is one."""
+        """Returns the attempts from the floor to the head, or None if there is no head."""
         if state.head is None:
             return None
         return {manifest.attempt for manifest in await manifests_of(self, state.chains[-1])}
@@ -290,8 +285,8 @@ class PieceCache:
     async def find_garbage(
         self, state: LogState, spared: Container[int] = ()
     ) -> Callable[[Attempt], bool]:
-        """A keyframe may have ended a chain because that was broken. If its manifests can't be had,
-        all that may be of it stays."""
+        """Returns a test for garbage. An ended chain may be broken, so if its manifests can't be
+        read, every attempt in its range of versions is kept."""
         kept, unknown = await self.chain(state) or set(), [spared]
         for chain in (*state.ended, *state.lasting):
             try:
@@ -311,7 +306,7 @@ class PieceCache:
     async def is_intact(self, item: Item) -> bool:
         def read_through() -> None:
             if self.blobs.holds(item) or self.blobs.recover(item):
-                for _ in self.blobs.damage.blocks(item):  # This drops the file, if it has rotted.
+                for _ in self.blobs.damage.blocks(item):  # This drops the file if it is corrupt.
                     pass
 
         self.memory.discard_if_written(item)  # A copy that is about to expire must not count.
@@ -320,7 +315,7 @@ class PieceCache:
         return item in self.held
 
     def has_overflowed(self, attempt: Attempt) -> bool:
-        """Whether the disk had no room for some of it."""
+        """Returns whether the disk had no room for some of the attempt's items."""
         return any(series.attempt == attempt for series in self.memory.refused.series)
 
     async def remove(self, is_doomed: Callable[[Attempt], bool]) -> None:
@@ -333,7 +328,7 @@ class PieceCache:
         self._prune()
 
     def _prune(self) -> None:
-        """Stops announcing what has been deleted or evicted, which goes a series at a time."""
+        """Stops announcing deleted items. Deletion takes whole series, so one item is probed."""
         for series in self.held.series:
             if not self._holds(next(series.items(self.held[series]))):
                 for item in filterfalse(self._holds, series.items(self.held[series])):
@@ -348,12 +343,12 @@ class PieceCache:
                 blobs.reservations.give_up(attempt)
 
     def _is_optional(self, name: PieceName) -> bool:
-        """A relay needs no compacted keyframe. A store needs one once the log has recorded it."""
+        """Returns True for compacted pieces on a relay, and on a store until the log has them."""
         keyframes = self._state().keyframes
         is_recorded = not keyframes or name.attempt.version <= keyframes[-1].version
         return name.compacted and not (self.blobs.durable and is_recorded)
 
-    # Getting what is missing.
+    # These methods get missing items.
 
     def _open(self, manifest: Manifest | None, pack: Mapping[PieceName, Data]) -> list[Piece]:
         """Checks pieces of one series by their manifest if it is at hand, or by signature."""
@@ -365,9 +360,9 @@ class PieceCache:
         return item in self.memory or self.blobs.holds(item)
 
     async def _on_file(self, item: Item, work: Callable[[], object]) -> None:
-        """Runs `work` in a thread, and then announces the item if it is held, or else stops to.
+        """Runs `work` in a thread, and then updates `held` for the item.
 
-        That is so however the call ends, as a thread finishes its write even if it is cancelled.
+        The update happens however the call ends, since a cancelled thread still finishes its write.
         """
         try:
             await in_thread(None, work)
@@ -375,7 +370,7 @@ class PieceCache:
             (self.held.add if self._holds(item) else self.held.discard)(item)
 
     async def _recover_or_fetch(self, item: Item, size_bytes: int, upstream: Upstream) -> None:
-        """While a file that can't be read may be the item, it is not said to be Missing."""
+        """Recovers or fetches an item. If a copy may exist, it raises Unreadable, not Missing."""
         unreadable = None
         if self.blobs.damage.is_set_aside(item):
             try:
@@ -413,8 +408,10 @@ class PieceCache:
         return pack
 
     def _keep_optional(self, name: PieceName, data: Data) -> None:
-        """The log may record its keyframe meanwhile, which ends the reservation. NoSpace would then
-        tell a repair that the disk is full."""
+        """Makes an optional write, or a required write if the log has just recorded the keyframe.
+
+        That ends the reservation, and NoSpace would wrongly tell a repair that the disk is full.
+        """
         try:
             self.blobs.reservations.put(name, data)
         except NoSpace:
@@ -431,12 +428,12 @@ class PieceCache:
         was_held = self._holds(item)
         try:
             return await read()
-        except Corrupt:  # Intact in itself, but not the file that belongs under this name.
-            if isinstance(item, Attempt):  # Or the keys here are wrong, and it is the last copy.
+        except Corrupt:  # The file passes its checksum, but doesn't belong under this name.
+            if isinstance(item, Attempt):  # Our keys may be wrong, and this may be the last copy.
                 raise
             self.memory.discard(item)
             await self._on_file(item, partial(self.blobs.discard, item))
-            if self.blobs.damage.is_set_aside(item):  # Reading it again would only bring it back.
+            if self.blobs.damage.is_set_aside(item):  # A reread would only recover the same file.
                 await self._upstream(item, 0)
         except (Missing, Unreadable):  # If it was held, the read has just dropped it as damaged.
             if not was_held:
@@ -444,7 +441,7 @@ class PieceCache:
         return await read()
 
     async def _compact(self, step: Step, name: PieceName, is_lost: bool = False) -> bool:
-        """Returns whether the piece could be made here. Either way, room is set aside for it."""
+        """Computes a piece here if it can, and returns whether it did. It reserves space first."""
         if name.attempt not in self.blobs.reservations:
             # A relay that has no room passes the piece on, and keeps none.
             with contextlib.suppress(*([] if self.blobs.durable else [NoSpace])):
@@ -465,7 +462,7 @@ class PieceCache:
         return route is not None
 
     async def _compaction_route(self, step: Step, index: int, is_lost: bool) -> Route | None:
-        """The way to compact this piece from an older keyframe, if that keyframe is held here."""
+        """Returns the route to this piece from an older keyframe, if that is held here."""
         state = self._state()
         older = keyframe_before(state, step.manifest.entry)
         if older is None or not (is_lost or self._may_compact(state, step.manifest.version)):
@@ -473,10 +470,10 @@ class PieceCache:
         route = await find_route(self, older, step.manifest)
         return route if all(map(self._holds, pieces_under(route, step, index))) else None
 
-    # Routes.
+    # These methods are HTTP handlers.
 
     async def _get_manifest(self, request: web.Request) -> web.Response:
-        """For the trainer and the command line, which keep no subscription."""
+        """Serves a manifest to the trainer or the command line, which keep no subscription."""
         manifest = await self.manifest(Attempt.parse(request.match_info["attempt"]))
         return web.Response(body=manifest.encoded)
 

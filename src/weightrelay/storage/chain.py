@@ -1,4 +1,4 @@
-"""Follows manifests back from the one that the log names, to find the route to a version."""
+"""This module finds the route to a version, by following manifests back from the log's entry."""
 
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Coroutine
@@ -12,14 +12,15 @@ from weightrelay.protocol.log import Chain, Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.runtime.tasks import SingleFlight
 
-# Given a version's number, what was committed under it, if that is still on record.
+# Given a version's number, this returns what was committed under it, if that is still on record.
 Committed = Callable[[int], Awaitable[Entry | None]]
-# An older log doesn't know all the numbers that its restores have skipped, which may be a million.
+# This bounds a search, since a log of an older release doesn't record every number that its
+# restores have skipped, and those may be a million.
 _MOST_UNKNOWN = 64
 
 
 class NotKept(Missing):
-    """The log itself says so, and not only some node."""
+    """The log itself shows that the version is not kept, as opposed to some node lacking it."""
 
 
 class Supply(Protocol):
@@ -32,7 +33,7 @@ class Supply(Protocol):
 
 
 class WidePieces:
-    """A piece of several spans is asked for once for each. This reads it only once."""
+    """This class caches the pieces that cover several spans, so that each is read only once."""
 
     def __init__(
         self, read: Callable[[Step, int], Coroutine[Any, Any, Piece]], limit_bytes: int
@@ -70,7 +71,7 @@ async def named_manifest(supply: Supply, entry: Entry) -> Manifest:
 
 
 async def manifests_after(supply: Supply, version: int, target: Manifest) -> list[Manifest]:
-    """The chain that ends in `target`, oldest first, less `version` and all before it."""
+    """Returns the manifests of the chain that ends in `target`, after `version`, oldest first."""
     chain = [target] if target.version > version else []
     while chain and (base := chain[-1].base) and base.version > version:
         chain.append(await named_manifest(supply, base))
@@ -78,14 +79,14 @@ async def manifests_after(supply: Supply, version: int, target: Manifest) -> lis
 
 
 async def manifests_of(supply: Supply, chain: Chain) -> list[Manifest]:
-    """Oldest first."""
+    """Returns a chain's manifests, oldest first."""
     return await manifests_after(supply, chain.floor - 1, await named_manifest(supply, chain.head))
 
 
 async def surviving_manifests(
     supply: Supply, state: LogState, chain: Chain, committed: Committed
 ) -> list[Manifest]:
-    """Oldest first, without those that every store has lost."""
+    """Returns a chain's manifests, oldest first, without those that every store has lost."""
     entries = [*(it.entry for it in chain.keyframes), *(it.head for it in state.lasting)]
     named = {it.version: it for it in entries}
 
@@ -113,7 +114,7 @@ async def surviving_manifests(
 
 
 async def find_route(supply: Supply, start: Keyframe | Manifest, target: Manifest) -> Route:
-    """From a keyframe, or from a version that is held."""
+    """Returns the route to `target` from a keyframe, or from a version that is held."""
     chain = await manifests_after(supply, start.version, target)
     steps = tuple(map(Step, chain))
     if chain and chain[0].base is None:
@@ -128,9 +129,9 @@ async def find_route(supply: Supply, start: Keyframe | Manifest, target: Manifes
 async def find_kept(
     supply: Supply, state: LogState, version: int, committed: Committed | None = None
 ) -> tuple[Manifest, Route]:
-    """A version, and the way to it from a keyframe. Raises NotKept if there is none.
+    """Returns a version's manifest and the route to it from a keyframe, or raises NotKept.
 
-    A later version may be lost. So the search starts from the nearest that the log names.
+    A later version may be lost, so the search starts from the nearest version that the log names.
     Only the manifests show that a number was skipped, as an older log's gaps may be too wide.
     """
     try:

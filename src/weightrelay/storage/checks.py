@@ -1,4 +1,8 @@
-"""What a manifest, a piece or a chunk must pass before it is used. All raise Corrupt."""
+"""This module checks a manifest, a piece or a chunk before use. A failure raises Corrupt.
+
+To *open* an item is to parse it and check its signature or checksum. To *prove* a compacted piece
+is also to decode it and compare its chunks' hashes with the manifest's.
+"""
 
 from collections.abc import Iterable, Mapping
 
@@ -23,11 +27,11 @@ from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.manifest import Manifest, attempt_named_by
 from weightrelay.weights.hashing import hash_chunk
 
-NAMING_BYTES = 64  # An item says which it is within this many.
+NAMING_BYTES = 64  # An item's header names it within this many bytes.
 
 
 def is_misnamed(item: Item, start: bytes) -> bool:
-    """Whether an intact file says that it is another item. One in a newer format says nothing."""
+    """Returns whether a file's header names another item. A newer format names nothing."""
     return (piece_named_by(start) or attempt_named_by(start) or item) != item
 
 
@@ -41,7 +45,8 @@ def open_manifest(
 
 
 def is_untrusted(keys: Keyring, attempt: Attempt, data: bytes) -> bool:
-    """Whether only its signature is wrong, as if its key was retired. Raises if it is damaged."""
+    """Returns whether only a manifest's signature is wrong, as when its key has been retired. This
+    raises if the manifest is damaged."""
     sealed = envelope.unseal(data, "a manifest")
     try:
         keys.verify_trainer(sealed.body_hash, sealed.signature)
@@ -53,7 +58,7 @@ def is_untrusted(keys: Keyring, attempt: Attempt, data: bytes) -> bool:
 def open_signed_piece(
     keys: Keyring, name: PieceName, data: bytes | bytearray | memoryview
 ) -> Piece:
-    """The trainer's signature vouches for a piece before there is a manifest to name it."""
+    """Opens a piece by the trainer's signature, which works before the manifest exists."""
     return _check_signed(keys, name, decode_piece(memoryview(data)))
 
 
@@ -77,7 +82,8 @@ def open_piece(step: Step, index: int, data: bytes | bytearray | memoryview) -> 
 
 
 def check_piece(step: Step, index: int, piece: Piece) -> None:
-    """A compacted piece isn't named by the manifest: only what it decodes to can vouch for it."""
+    """Checks a piece against its manifest. The manifest has no checksum for a compacted piece,
+    which can be verified only by decoding it."""
     manifest = step.manifest
     named = step.compacted or piece.sealed.checksum == manifest.pieces[index].checksum
     if not named or piece.name != step.piece(index) or piece.span != step.piece_chunks[index]:
@@ -85,7 +91,7 @@ def check_piece(step: Step, index: int, piece: Piece) -> None:
 
 
 def prove_piece(step: Step, index: int, data: bytes | bytearray | memoryview) -> Piece:
-    """The full check, for a node that will keep the piece and pass it on."""
+    """Makes the full check of a piece, for a node that will keep it and pass it on."""
     piece = open_piece(step, index, data)
     if step.compacted:
         prove_chunks(step.manifest, piece, piece.span)
@@ -108,13 +114,13 @@ def prove_pack(
 
 
 def prove_chunks(manifest: Manifest, piece: Piece, indexes: Iterable[int]) -> None:
-    """Decodes and hashes these chunks of a compacted piece in the cache, and keeps nothing."""
+    """Decodes and hashes chunks of a compacted piece in the CPU's cache, and keeps nothing."""
     layout, chunks = manifest.layout, np.fromiter(indexes, np.int64)
     sizes_bytes, dtypes = layout.chunk_sizes_bytes[chunks], layout.chunk_dtypes[chunks]
     no_room = RecordSpace(memoryview(bytearray(8)), np.full(1, 8, np.int64), 0)
     made = prove_rows([places_in([piece], chunks)], None, sizes_bytes, dtypes, chunks, no_room)
     for index in chunks[(made.hashes != manifest.hashes[chunks]).any(axis=1)]:
-        coding_of(piece.chunk(index))  # An unknown coding has advice of its own.
+        coding_of(piece.chunk(index))  # An unknown coding raises a more helpful error.
         raise _mismatch(manifest, index)
 
 

@@ -1,4 +1,4 @@
-"""Keyframe + deltas = a newer keyframe, a span at a time, with no help from the trainer."""
+"""This module computes a newer keyframe from a keyframe and its deltas, a span at a time."""
 
 import asyncio
 from collections.abc import Callable
@@ -17,12 +17,14 @@ from weightrelay.storage.checks import prove_piece
 from weightrelay.storage.rebuild import Rebuilder, encode_span
 
 COMPACTION_THREADS = core_count()
-# The deltas of the spans in hand, and of one whole range: twenty usual ones take a quarter of each.
+# This caches the deltas of the spans in progress, and of one whole range. Twenty usual deltas take
+# a quarter of the size of the weights that they cover.
 _DELTAS_BYTES = (COMPACTION_THREADS * MAX_SPAN_BYTES + MAX_RANGE_BYTES) // 2
 
 
 def keyframe_before(state: LogState, entry: Entry) -> Keyframe | None:
-    """The one to compact `entry` from, if the log names that as a keyframe or for compaction."""
+    """Returns the keyframe to compact `entry` from, if the log lists `entry` as a keyframe or as
+    being compacted."""
     for chain in state.ended:
         for older, newer in pairwise(chain.keyframes):
             if newer.entry == entry:
@@ -32,14 +34,14 @@ def keyframe_before(state: LogState, entry: Entry) -> Keyframe | None:
 
 
 def pieces_under(route: Route, step: Step, index: int) -> set[PieceName]:
-    """Those of the route's keyframe that one compacted piece is made from."""
+    """Returns the pieces of the route's keyframe that one compacted piece is made from."""
     older, span = route.steps[0], step.manifest.spans[index]
     chunks = step.manifest.layout.chunks_in(older.manifest.layout)[span.start : span.stop]
     return {older.piece(held) for run in older.runs_of(chunks) for held in run}
 
 
 class _ReadingOnce(WidePieces):
-    """A supply for compactions that go through a model in order."""
+    """This supply caches wide pieces, for compactions that go through a model in order."""
 
     def __init__(self, supply: Supply) -> None:
         super().__init__(supply.piece, _DELTAS_BYTES)
@@ -51,8 +53,7 @@ class Compactor:
         self._pool, self._supply = background_pool(COMPACTION_THREADS), _ReadingOnce(supply)
         self._rebuilder = Rebuilder(self._supply, self._pool, COMPACTION_THREADS)
         self._compactions = asyncio.Semaphore(COMPACTION_THREADS)
-        # A worker is waiting for a chunk that it asks for, so those don't queue behind a
-        # compaction.
+        # A worker is waiting for each requested chunk, so chunks don't queue behind a compaction.
         self._chunk_rebuilder = Rebuilder(supply, ThreadPoolExecutor(COMPACTION_THREADS))
         self._chunks = asyncio.Semaphore(COMPACTION_THREADS)
 
@@ -64,7 +65,8 @@ class Compactor:
 
         def recode() -> None:
             data = encode_span(step.piece(index), layout, span, bits)
-            prove_piece(step, index, data)  # An older chain will be deleted on its word.
+            # An older chain will be deleted in reliance on this piece.
+            prove_piece(step, index, data)
             keep(step.piece(index), data)
 
         async with self._compactions:
@@ -78,7 +80,7 @@ class Compactor:
         self._supply.forget()
 
     async def code_chunk(self, route: Route, manifest: Manifest, index: int) -> bytes:
-        """One chunk of any version, for a node whose own copy is bad."""
+        """Encodes one chunk of any version, for a node whose own copy is corrupt."""
         async with self._chunks:
             bits, out = fresh_places(manifest.layout.chunk_sizes_bytes[index : index + 1])
             await self._chunk_rebuilder.make(route, manifest, range(index, index + 1), out)

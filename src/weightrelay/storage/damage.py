@@ -1,9 +1,11 @@
-"""Checked reads of a disk's files, and what becomes of one that fails.
+"""This module verifies each read of a file, and quarantines a file that fails.
 
-It may be the last copy, and the fault may pass. So it is set aside under another name, where it
-doesn't count, until it is read intact or a good copy has come. A cache just deletes it.
-A packed piece stays where it is, and an empty file of that other name sets it aside. So the rest of
-its pack still counts.
+The file may be the last copy, and the fault may be transient. So it is *set aside* under another
+name, and doesn't count as held until it is read intact or a good copy arrives. A cache just deletes
+the file.
+
+A packed piece stays in its pack, and an empty marker file of that other name sets it aside. So the
+rest of the pack still counts.
 """
 
 import contextlib
@@ -39,8 +41,8 @@ class Damage:
         self.rot = files.rot
 
     def blocks(self, item: Item, block_bytes: int = BLOCK_BYTES) -> Generator[bytes, None, None]:
-        """A file's bytes. If it is damaged or unreadable, it is no longer held, and this raises
-        Missing or Unreadable before its last block is given."""
+        """Yields an item's bytes. A damaged or unreadable item is dropped, and this raises Missing
+        or Unreadable before the last block."""
         pack = self._files.pack_to_read(item)
         path = self._files.pack_name(pack) if pack else self._files.name(item)
         try:
@@ -72,7 +74,8 @@ class Damage:
             try:
                 self._aside(item).touch()
                 sync_folder(self._aside(item).parent)
-            except OSError:  # After a restart the disk is still suspected, so it is read again.
+            except OSError:
+                # A restart loses this mark, but the disk stays suspected, so it is reread.
                 self._files.unmarked.add(item)
         else:
             self._files.move(self._files.path(item), self._aside(item))
@@ -97,8 +100,11 @@ class Damage:
         return self._files.holds(item)
 
     def mend(self, item: Item, data: bytes | bytearray | memoryview) -> bool:
-        """Writes a good copy over one of its length that is set aside, which needs no room. That
-        may be intact, and if it were deleted another program might take its room first."""
+        """Overwrites a set-aside file of the same length with a good copy, which needs no space.
+
+        The old file may be intact, and if it were deleted first, another program might take its
+        space.
+        """
         if self._own_aside_bytes(item) != len(data) or not _overwrite(self._aside(item), 0, data):
             return False
         self._files.move(self._aside(item), self._files.path(item))
@@ -122,18 +128,18 @@ class Damage:
         return False
 
     def aside_bytes(self, item: Item) -> int:
-        """Returns the room of a copy that is set aside, which a good copy can take."""
+        """Returns the size of a copy that is set aside, whose space a good copy can reuse."""
         if not self.is_set_aside(item):
             return 0
         packed_bytes = self._files.packed_bytes(item) if isinstance(item, PieceName) else 0
         return self._own_aside_bytes(item) or packed_bytes
 
     def delete_aside(self, item: Item) -> bool:
-        """Returns whether a file was deleted. One that hides a damaged packed copy must stay."""
+        """Deletes a set-aside file, and returns whether it did. A pack's marker must stay."""
         return not self._pack_of(item) and self._files.unlink(self._aside(item))
 
     def end_aside(self, item: Item) -> None:
-        """A good copy is held again."""
+        """Removes an item's set-aside file or marker, because a good copy is held again."""
         self._files.unlink(self._aside(item))
         if isinstance(item, PieceName):
             self._files.unmarked.discard(item)
@@ -147,8 +153,8 @@ class Damage:
                 self._files.unlink(path)
 
     def was_never_written(self, item: Item) -> bool:
-        """A power cut leaves a file that was not synced empty, or zeros. One at a time, as each is
-        asked for, a region would take minutes to find that out."""
+        """Returns whether a file is empty or ends in zeros, as an unsynced file does after a power
+        cut. Finding those files one request at a time would take a region minutes."""
         pack = self._files.pack_of(item)
         path = self._files.pack_name(pack) if pack else self._files.name(item)
         with contextlib.suppress(OSError):
@@ -191,7 +197,7 @@ def _overwrite(path: Path, start_bytes: int, data: bytes | bytearray | memoryvie
             file.write(data)
             file.flush()
             os.fsync(file.fileno())
-    except OSError:  # A file system that copies on write needs room all the same.
+    except OSError:  # A copy-on-write file system needs space even for an overwrite.
         return False
     return True
 
@@ -199,7 +205,7 @@ def _overwrite(path: Path, start_bytes: int, data: bytes | bytearray | memoryvie
 def _checked_blocks(
     path: str | Path, item: Item, pack: PackFile | None, block_bytes: int = BLOCK_BYTES
 ) -> Generator[bytes, None, None]:
-    """Raises Corrupt before the last block, unless the file, or the pack, has this item intact."""
+    """Yields an item's blocks, and raises Corrupt before the last unless the item is intact."""
     with READS.watched():
         file = open(path, "rb")  # noqa: PTH123, SIM115
     with file:

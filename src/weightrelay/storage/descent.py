@@ -1,4 +1,4 @@
-"""Proves descent from what the stores hold, so that it works without etcd."""
+"""This module proves a commit's ancestry from the stores' data, so that it works without etcd."""
 
 from collections.abc import Collection
 from functools import partial

@@ -1,6 +1,6 @@
-"""A node's own blob store, of its `disk_files`, their `damage`, and the `reservations` of room.
+"""This module is a node's local blob store. It joins `disk_files`, `damage` and `reservations`.
 
-One that is not `durable` is a cache: when it has no room, it evicts its oldest versions.
+A blob store that is not `durable` is a cache: when it has no room, it evicts its oldest versions.
 """
 
 import contextlib
@@ -34,7 +34,8 @@ class DiskBlobStore(BlobStore):
         self.files = DiskFiles(folder, limit_bytes, durable=durable)
         self.damage = Damage(self.files)
         self.reservations = Reservations(self.files, self._delete_compacted)
-        self._claimed, self._claims_change = set[Item](), threading.Condition()  # being written
+        # Threads are writing the claimed items.
+        self._claimed, self._claims_change = set[Item](), threading.Condition()
         for item in [item for attempt in self.attempts() for item in self.items(attempt)]:
             if self.damage.was_never_written(item):
                 self.discard(item)
@@ -55,10 +56,11 @@ class DiskBlobStore(BlobStore):
         return missing_among(step, unpacked.tolist(), others)
 
     def put(self, item: Item, data: bytes | bytearray | memoryview) -> None:
-        """A required write. Raises NoSpace only when nothing is left that can give way to it."""
+        """Makes a required write. Raises NoSpace only when nothing more can be evicted for it."""
         if is_compacted(item) and attempt_of(item) in self.reservations:
             self.reservations.end(attempt_of(item))
-        if self.damage.mend_pack(item, data):  # Its damaged bytes would go on taking room.
+        # Otherwise the damaged bytes would go on taking space.
+        if self.damage.mend_pack(item, data):
             return
         with contextlib.suppress(NoSpace):
             self._write({item: data})
@@ -82,7 +84,7 @@ class DiskBlobStore(BlobStore):
             if not (is_compacted(item) or self.damage.is_set_aside(item))
         }
         if len(packed) > 1:
-            with contextlib.suppress(NoSpace):  # Something may yet give way to each of them.
+            with contextlib.suppress(NoSpace):  # Single writes may still succeed, by evicting.
                 self._write(packed)
                 items = {item: data for item, data in items.items() if item not in packed}
         for item, data in items.items():
@@ -95,14 +97,14 @@ class DiskBlobStore(BlobStore):
         """Yields an item's checked blocks, each with whether it is the last."""
         left_bytes = self.length(item)
         with contextlib.closing(self.damage.blocks(item, block_bytes)) as blocks:
-            for block in blocks:  # Even a file of no bytes is read, which finds it damaged.
+            for block in blocks:  # Even an empty file is read, which finds it damaged.
                 left_bytes -= len(block)
                 yield block, left_bytes <= 0
         raise Missing(f"{item} has been replaced on disk")
 
     def pack_of(self, item: Item) -> list[Item]:
-        """Returns the items that were written together with this one, in order, and itself. It
-        does not ask the disk, so some may no longer be held."""
+        """Returns all the items of this item's file, in order. It doesn't check the disk, so some
+        may no longer be held."""
         pack = self.files.pack_of(item)
         return [PieceName(pack.attempt, index) for index in pack.indexes] if pack else [item]
 
@@ -121,15 +123,19 @@ class DiskBlobStore(BlobStore):
             self.files.remove(attempt)
 
     def lacking_bytes(self, step: Step, size_bytes: int) -> int:
-        """How much room is lacking for the rest of a required keyframe of this size, or 0."""
+        """Returns how many bytes are lacking for the rest of a required keyframe, or 0."""
         missing = set(self.missing_pieces(step))
         held_bytes = sum(self.length(it) for it in step.pieces() if it not in missing)
-        held_bytes += sum(map(self.damage.aside_bytes, missing))  # That room goes to the good copy.
+        # The good copies reuse this space.
+        held_bytes += sum(map(self.damage.aside_bytes, missing))
         return max(size_bytes - held_bytes - self.files.free_bytes(), 0) if missing else 0
 
     def _write(self, items: Mapping[Item, bytes | bytearray | memoryview]) -> None:
-        """Writes one file. A piece that the trainer and another store both send is kept once, since
-        a second copy in another file would take room, and no scrub would read it."""
+        """Writes one file, leaving out the items that are already held.
+
+        The trainer and another store may both send a piece. A second copy in another file would
+        take space, and no scrub would read it.
+        """
         waits = self._waits_for_compaction(next(iter(items)))
         is_elsewhere = self.files.holds if len(items) > 1 else self.files.pack_to_read
         with self._claim(items):
@@ -154,14 +160,15 @@ class DiskBlobStore(BlobStore):
                 self._claims_change.notify_all()
 
     def _waits_for_compaction(self, item: Item) -> bool:
-        """Only what is newer than a store's unfinished keyframe does. That is made of the rest."""
+        """Returns whether a write must leave a compaction's reserved space free. On a store, that
+        holds for versions after the unfinished keyframe, which is computed from the rest."""
         unfinished, version = self.reservations.unfinished, attempt_of(item).version
         return self.durable and any(it.version < version for it in unfinished)
 
     def _give_way_to(self, item: Item) -> bool:
-        """Deletes whatever is needed least. Returns False if there is no such thing."""
-        # The good copy is in hand, but may find no room even so. A file that is set aside may be
-        # the last, so it goes only once it has been read through, and found wrong.
+        """Evicts whatever is needed least, and returns False if nothing can be evicted."""
+        # The good copy may find no space even after this. A file that is set aside may be the last
+        # copy, so it is deleted only once a full read has found it wrong.
         with contextlib.suppress(Unreadable):
             if self.damage.recover(item) or self.damage.delete_aside(item):
                 return True

@@ -1,10 +1,10 @@
-"""One node's files, and the count of their bytes. A file appears by rename.
+"""This module manages one node's files, and counts their bytes. A file appears by a rename.
 
-An attempt's folder that has rotted can't be listed, and may refuse to be renamed or deleted too.
-So its files are kept anew in a *spare* folder, which is merged back if the fault passes.
+If an attempt's folder is corrupt, it can't be listed, and may resist renaming and deletion too. Its
+files are then stored again in a *spare* folder, which is merged back if the fault passes.
 
 A piece is either a file of its own or a part of a pack's file. A file that is named for the piece
-hides a packed copy, and so does a file that sets the piece aside.
+hides a packed copy, and so does a marker that sets the piece aside.
 """
 
 import contextlib
@@ -32,21 +32,21 @@ from weightrelay.storage.blobs import indexes_in, items_named, key_of, pack_leaf
 from weightrelay.storage.pack_files import PackFile, PackTable
 from weightrelay.storage.rot import Rot
 
-# No piece may take the last of a file system, where the node must still save the log's state.
+# Pieces leave this much of a file system free, so that the node can still save the log's state.
 _SMALL_FILES_BYTES = 256 << 10
-# Nor the room of a member of etcd that `run` keeps beside it, which exits when a write fails. Its
-# WAL grows to six or seven files of 64 MB.
+# They also leave this much for each member of etcd that `run` keeps beside the node. Such a member
+# exits when a write fails, and its WAL grows to six or seven files of 64 MB.
 ETCD_BYTES = 1_000_000_000
 # A cache also leaves this share of its file system, up to a limit, to logs and other programs.
 _CACHE_SLACK, _MOST_SLACK_BYTES = 0.02, 1_000_000_000
 _NAME_LOCKS = 64
-SET_ASIDE = "damaged-"  # before the name of a file that has failed a read
+SET_ASIDE = "damaged-"  # This prefixes the name of a file that has failed a read.
 _NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 NOT_THE_DISKS_FAULT = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 
 def _count_etcd_members(folder: Path) -> int:
-    """Those in etcd-HOST-PORT beside a node's folder, and on the same file system."""
+    """Counts the etcd-HOST-PORT folders beside a node's folder, on the same file system."""
     members = (it for it in folder.parent.glob("etcd-*-*") if it.is_dir())
     return sum(it.stat().st_dev == folder.stat().st_dev for it in members)
 
@@ -56,31 +56,33 @@ class DiskFiles:
         self.root = folder / "attempts"
         self._partial = folder / "partial"
         self._spare_root = folder / "spare"
-        self._spares = set(_names_in(self._spare_root))  # the attempts that are kept there
+        self._spares = set(_names_in(self._spare_root))  # These attempts have spare folders.
         self.rot = Rot(folder)
-        self.write_trouble: str | None = None  # why the last write failed, unless for want of room
+        # This says why the last write failed, unless the disk was just full.
+        self.write_trouble: str | None = None
         self._limit_bytes = limit_bytes
         self._spared_bytes = _SMALL_FILES_BYTES + ETCD_BYTES * _count_etcd_members(folder)
         self.durable = durable
-        self._lock = threading.Lock()  # for the counts of bytes, and held only for a moment
-        # One is held while a file gets its name and is counted. Under a single lock, every writer
-        # would queue while one waits for the GIL after each of its system calls.
+        self._lock = threading.Lock()  # This guards the byte counts, and is held only briefly.
+        # One of these striped locks is held while a file is renamed into place and counted. With a
+        # single lock, all writers would queue while one waits for the GIL after each system call.
         self._name_locks = [threading.Lock() for _ in range(_NAME_LOCKS)]
-        self._numbers = itertools.count(secrets.randbits(60))  # of partial files
-        # Held for each optional write and each deletion, so that none is half done when a required
-        # write looks for room. A required write that fits never waits for it.
+        self._numbers = itertools.count(secrets.randbits(60))  # These name the partial files.
+        # This lock is held for each optional write and each deletion, so that none is half done
+        # when a required write looks for space. A required write that fits never waits for it.
         self.rearranging = threading.RLock()
         self._writing_bytes = 0
-        self._named_bytes = 0  # of all the files that it has ever placed or renamed
-        # For each folder, that count as of its last new name, and as of the last that was synced.
-        # One that an earlier process left is in neither, and so is synced once.
+        self._named_bytes = 0  # This is the total size of all the files ever placed or renamed.
+        # These hold each folder's `_named_bytes` as of its last new name, and as of its last sync.
+        # A folder that an earlier process left is in neither, and so is synced once.
         self._namings = Counter[str]()
         self._synced_namings: dict[str, int] = {}
-        self._packs: dict[Attempt, PackTable] = {}  # those that have been listed or written
+        self._packs: dict[Attempt, PackTable] = {}  # These packs have been listed or written.
         self._older_folders = set(self.folders())  # An earlier process has written in these.
-        self._lone: dict[Attempt, set[int]] = {}  # the pieces that this one has written alone
-        self.unmarked: set[PieceName] = set()  # packed pieces that are set aside without a file
-        self.with_damage: set[Attempt] = set()  # Only these can have an item that is set aside.
+        # This process has written these pieces as files of their own.
+        self._lone: dict[Attempt, set[int]] = {}
+        self.unmarked: set[PieceName] = set()  # These packed pieces are set aside with no marker.
+        self.with_damage: set[Attempt] = set()  # Only these attempts can have set-aside items.
         shutil.rmtree(self._partial, ignore_errors=True)
         self.used_bytes = _size_of(self.root, self._spare_root)
         metrics.DISK_BYTES.set_function(lambda: self.used_bytes)
@@ -100,7 +102,7 @@ class DiskFiles:
         return os.access(self.name(item), os.F_OK)
 
     def pack_of(self, item: Item) -> PackFile | None:
-        """Returns the pack that was last known to have this piece. It does not ask the disk."""
+        """Returns the pack that was last known to have this piece, without checking the disk."""
         if isinstance(item, Attempt) or item.compacted:
             return None
         table = self._packs.get(item.attempt)
@@ -129,7 +131,8 @@ class DiskFiles:
         return is_there and not self.is_set_aside(item)
 
     def length(self, item: Item) -> int:
-        """A packed piece whose header can't be read has length 0, until a read sets it aside."""
+        """Returns an item's size. That is 0 for a packed piece whose header can't be read, until a
+        read sets the piece aside."""
         if isinstance(item, PieceName) and self.pack_to_read(item):
             return self.packed_bytes(item)
         try:
@@ -176,7 +179,7 @@ class DiskFiles:
 
     def _note_packs(self, attempt: Attempt, unlisted: set[str], new: dict[str, PackFile]) -> None:
         table = self._packs.setdefault(attempt, PackTable())
-        # One that was not listed may just be new.
+        # A pack that was not listed may just be newer than the listing.
         if gone := [it for it in unlisted if not os.access(self._name_in(attempt, it), os.F_OK)]:
             table.drop(gone)
         for leaf in sorted(new):
@@ -202,7 +205,7 @@ class DiskFiles:
         return Path(self.name(item))
 
     def name(self, item: Item) -> str:
-        """For what is done to every piece, where making a Path costs more than the system call."""
+        """Returns an item's path as a string, since making a Path costs more than a system call."""
         root = self._root_of(str(attempt_of(item))) if self._spares else self.root
         return f"{root}/{key_of(item)}"
 
@@ -213,7 +216,7 @@ class DiskFiles:
         return self._spare_root if name in self._spares else self.root
 
     def _merge_spare(self, name: str) -> list[str]:
-        """Returns the names that the attempt's own folder then has."""
+        """Moves a spare folder's files back, and returns the names in the attempt's own folder."""
         own, spare = self.root / name, self._spare_root / name
         with self._alone():
             if leaves := _names_in(spare):
@@ -228,15 +231,18 @@ class DiskFiles:
             self._spares.discard(name)
         return _names_in(own)
 
-    # Room.
+    # These methods account for space.
 
     def free_bytes(self) -> int:
-        """What can still be written: the less of what the limit and the file system allow."""
+        """Returns how many bytes both the configured limit and the file system still allow."""
         return max(min(self._free_under_limit(), self._free_on_file_system()), 0)
 
     def recount(self) -> None:
-        """Somebody else may have deleted files. The walk may miss those that get their names
-        meanwhile, so they are added: the count may stay too high, but is never too low."""
+        """Recounts the used bytes, since another program may have deleted files.
+
+        The walk may miss the files that are placed meanwhile, so their sizes are added. The count
+        may stay too high, but is never too low.
+        """
         named_bytes = self._named_bytes
         with contextlib.suppress(OSError):
             size_bytes = _size_of(self.root, self._spare_root)
@@ -245,14 +251,14 @@ class DiskFiles:
                 self.used_bytes = min(size_bytes, self.used_bytes)
 
     def has_quota_for(self, size_bytes: int) -> bool:
-        """No count of free space shows a quota, so the file system is asked for the room itself."""
+        """Tests for a quota by allocating the space, since no count of free space shows one."""
         trial = self._partial / "trial"
         try:
             write_file(trial, b"", durable=False)
             with trial.open("r+b") as file:
                 os.posix_fallocate(file.fileno(), 0, size_bytes)
         except OSError as error:
-            return error.errno not in _NO_ROOM  # Any other is left for a real write to meet.
+            return error.errno not in _NO_ROOM  # Any other error is left for a real write to meet.
         finally:
             with contextlib.suppress(OSError):
                 trial.unlink()
@@ -267,7 +273,8 @@ class DiskFiles:
         return self._limit_bytes - self.used_bytes - self._writing_bytes
 
     def _free_on_file_system(self) -> int:
-        """One that doesn't tell its size is taken to have room, until it refuses a write."""
+        """Returns the usable free space. A file system that reports no size is assumed to have
+        room, until it refuses a write."""
         with contextlib.suppress(OSError):
             if (status := os.statvfs(self.root.parent)).f_blocks:
                 share = 0 if self.durable else _CACHE_SLACK
@@ -275,9 +282,9 @@ class DiskFiles:
                 return status.f_bavail * status.f_frsize - self._spared_bytes - slack_bytes
         return self._limit_bytes
 
-    # Changes.
+    # These methods change files.
 
-    @WRITES.watched()  # Making its folder, or renaming it, may hang as well.
+    @WRITES.watched()  # Making the folder, or the rename, may hang as well.
     def write(
         self, items: Mapping[Item, bytes | bytearray | memoryview], reserved_bytes: int = 0
     ) -> None:
@@ -314,7 +321,7 @@ class DiskFiles:
         self.write_trouble = None
 
     def try_writing(self) -> None:
-        """Ends `write_trouble` if the disk has been mended, as nothing else may need writing."""
+        """Clears `write_trouble` if a test write succeeds, since no other write may be due."""
         with contextlib.suppress(OSError):
             self._partial.mkdir(parents=True, exist_ok=True)
             write_file(probe := self._partial / "probe", bytes(4096), durable=True)
@@ -322,9 +329,9 @@ class DiskFiles:
             self.write_trouble = None
 
     def sync(self, attempts: Iterable[Attempt]) -> None:
-        """Files were fsynced as they were put. This makes their names durable too.
+        """Fsyncs the attempts' folders, which makes the names of their fsynced files durable.
 
-        Each sync flushes the disk while a commit waits, so an unchanged folder gets no second.
+        Each sync flushes the disk while a commit waits, so an unchanged folder isn't synced again.
         """
         with self._alone():  # The caller may have listed a name that its writer has yet to count.
             namings = {folder: self._namings[folder] for folder in map(str, attempts)}
@@ -361,7 +368,7 @@ class DiskFiles:
             self.unmarked -= {it for it in self.unmarked.copy() if it.attempt == attempt}
 
     def unlink(self, path: Path) -> bool:
-        """Returns whether there was such a file."""
+        """Deletes a file, and returns whether it existed."""
         with self._alone(), contextlib.suppress(FileNotFoundError, NotADirectoryError):
             size_bytes = path.stat().st_size
             path.unlink()
@@ -370,7 +377,7 @@ class DiskFiles:
         return False
 
     def move(self, source: Path, target: Path) -> None:
-        """Another thread may have moved it first."""
+        """Renames a file durably, unless another thread has moved it first."""
         with contextlib.suppress(FileNotFoundError):
             with self._alone():
                 replaced_bytes = target.stat().st_size if target.exists() else 0
@@ -403,7 +410,7 @@ class DiskFiles:
 
     @contextlib.contextmanager
     def _alone(self) -> Iterator[None]:
-        """Meanwhile no file gets a name, and each one that has a name has been counted."""
+        """Takes all the locks, so no file is being placed, and every placed file is counted."""
         with contextlib.ExitStack() as locks:
             for lock in (*self._name_locks, self._lock):
                 locks.enter_context(lock)
@@ -426,7 +433,7 @@ def _names_in(folder: Path) -> list[str]:
 
 
 def _size_of(*folders: Path) -> int:
-    """Without what has rotted so that it can't be listed, or has no size."""
+    """Returns the folders' total size, ignoring whatever can't be listed or examined."""
     size_bytes = 0
     for parent, _, names in itertools.chain(*map(os.walk, folders)):
         for name in names:

@@ -1,8 +1,8 @@
-"""An excerpt is a piece with only some of its chunks' codings. The others look unchanged.
+"""An *excerpt* is a piece that encodes only some of its chunks. The others look unchanged.
 
-A sharded trainer's rank holds a few chunks of nearly every piece, so whole pieces would cost the
-stores many times the chain. Nobody signs an excerpt: as with a compacted piece, only the hashes of
-what it decodes to can vouch for it. See journal/resume.md.
+A sharded trainer's rank holds a few chunks of nearly every piece, so whole pieces would make the
+stores send the chain many times over. Nobody signs an excerpt. Like a compacted piece, it is
+verified only by the hashes of its decoded chunks. See journal/resume.md.
 """
 
 import numpy as np
@@ -12,7 +12,7 @@ from weightrelay.codec.piece import Piece, decode_piece, encode_piece
 from weightrelay.errors import Corrupt
 from weightrelay.protocol.catchup import Step
 
-Mask = npt.NDArray[np.bool_]  # with a row for each chunk of a piece
+Mask = npt.NDArray[np.bool_]  # This has an element for each chunk of a piece.
 
 
 def make_excerpt(piece: Piece, bitmap: bytes) -> bytes:

@@ -1,6 +1,6 @@
-"""Writes a published version to a file or a folder, in little memory.
+"""This module writes a published version to a file or a folder, in little memory.
 
-It reads from the stores, or in a region from its relays.
+It reads from the stores, or in a region from the relays.
 """
 
 import os
@@ -91,8 +91,10 @@ async def export(
 async def export_branch(
     cluster: Cluster, name: str, version: int | None, path: Path, *, as_folder: bool = False
 ) -> Manifest:
-    """Writes a version that is set aside, by default the branch's last. It needs no log, and also
-    reads from a store that refuses the log."""
+    """Writes a version of a branch that is set aside, by default the branch's last version.
+
+    This needs no log, and also reads from a store that refuses the log.
+    """
     _check_is_free(path, as_folder)
     async with Client(cluster, Keyring.any_of(cluster, *AT_STORES), needs_ready=False) as client:
         stores = Stores(cluster, client)
@@ -115,7 +117,7 @@ def _check_is_free(path: Path, as_folder: bool) -> None:
 async def _write(
     supply: Supply, target: Manifest, route: Route, path: Path, as_folder: bool, timeout_s: float
 ) -> None:
-    # The threads end first, so that none writes to a descriptor that the next try has reused.
+    # The threads end first, so that none writes to a descriptor that a retry has reused.
     with ExitStack() as outputs, ThreadPoolExecutor(_THREADS) as pool:
         layout = target.layout
         places = _open_outputs(layout, path, as_folder, outputs)
@@ -141,7 +143,7 @@ async def _write(
 
 
 def _add_files_for_transformers(layout: Layout, places: dict[str, _Place], folder: Path) -> None:
-    """Write what transformers needs to read short blocks of FP8, if config.json asks for that."""
+    """Writes what transformers needs to read short blocks of FP8, if config.json asks for it."""
 
     def read(tensor: Tensor) -> bytes:
         fd, start_bytes = places[tensor.name]
@@ -162,7 +164,10 @@ def _add_files_for_transformers(layout: Layout, places: dict[str, _Place], folde
 def _open_outputs(
     layout: Layout, path: Path, as_folder: bool, outputs: ExitStack
 ) -> dict[str, _Place]:
-    """For each tensor or file that is wanted. The weights appear last, to mark a whole folder."""
+    """Opens the output files, and returns the place of each wanted tensor or file.
+
+    The weights' file appears last, so that its presence marks a complete folder.
+    """
     if not as_folder:
         return _open_tensors(layout, path, outputs)
     try:
@@ -174,7 +179,7 @@ def _open_outputs(
         places = _open_tensors(base := base_of(layout), path / WEIGHTS_FILE, outputs)
         rename = partial(name_in_folder, layout)
         places |= _open_tensors(adapter_of(layout), path / ADAPTER_FILE, outputs, rename)
-        files.pop(FILE_PREFIX + CONFIG_FILE, None)  # The adapter's own is the one that counts.
+        files.pop(FILE_PREFIX + CONFIG_FILE, None)  # The adapter's own config takes precedence.
         files[CONFIG_TENSOR] = path / CONFIG_FILE
         # Without an index, engines take every safetensors file for a part of the base.
         index = {"metadata": {}, "weight_map": dict.fromkeys(base.starts_bytes, WEIGHTS_FILE)}
@@ -197,7 +202,10 @@ def _open_tensors(
 
 
 async def _read_head(stores: Stores | RegionRelays) -> LogState:
-    """The last store left may lack a second to vouch with, and must still give up the weights."""
+    """Reads the head, and falls back to one store's unconfirmed answer.
+
+    The last surviving store has no second store to confirm it, and must still yield the weights.
+    """
     if isinstance(stores, RegionRelays):
         return await stores.read_head()
     try:

@@ -1,4 +1,7 @@
-"""A node's accounts of the last thousand versions. They outlast a restart, and retention."""
+"""This module keeps a node's records of the last thousand versions.
+
+The records survive a restart, and the deletion of the versions themselves.
+"""
 
 import asyncio
 import contextlib
@@ -47,7 +50,7 @@ class VersionHistory(Generic[T]):
         return self._accounts.get(version)
 
     def fill_in(self, accounts: Iterable[T]) -> None:
-        """Takes those that it lacks from another node's."""
+        """Adds the records that this node lacks from another node's history."""
         for account in accounts:
             if account.version not in self._accounts:
                 self.put(account)
@@ -61,12 +64,12 @@ class VersionHistory(Generic[T]):
         await self._changes.until(lambda: not self._is_saved)
         try:
             await asyncio.sleep(_SAVE_AFTER_S)
-        finally:  # also when the node is told to stop
+        finally:  # Save even when the node is told to stop.
             self._is_saved = True
             await in_thread(None, self._write, messages.seal(self._accounts))
 
     async def scrub(self) -> None:
-        """While nothing is published, nothing else would replace a file that has rotted."""
+        """Schedules a rewrite of a corrupt file, which would otherwise wait for a new version."""
         try:
             envelope.unseal(await in_thread(None, self._path.read_bytes), str(self._path))
         except FileNotFoundError:
@@ -76,16 +79,16 @@ class VersionHistory(Generic[T]):
             self._changes.announce()
 
     def _write(self, data: bytes) -> None:
-        """It is not worth an fsync, nor a complaint about a disk that others complain of."""
+        """Writes the file with no fsync, and ignores disk errors, which other code reports."""
         with contextlib.suppress(OSError):
             replace_file(self._path, data, durable=False)
 
 
 def check_asker(request: web.Request, state: LogState) -> None:
-    """A stale configuration may lead to addresses that now belong to another cluster."""
+    """Refuses a request that is meant for another cluster, as from an outdated configuration."""
     check_cluster(state, request.query.get("cluster", state.cluster))
 
 
 def packed(report: object) -> web.Response:
-    """Reports cross the links, and are much alike from row to row."""
+    """Returns a compressed reply, since reports cross the links and their rows are alike."""
     return web.Response(body=packing.pack(messages.encode(report)))

@@ -1,10 +1,15 @@
-"""Keeps a version until it is let go. It takes no fence, so the trainer publishes on meanwhile.
+"""This module exempts a version from garbage collection, or ends such a *keep*.
 
-    check the room -> two stores hold the chain -> change the log -> two stores save that
-                   -> two stores still hold the chain
+It takes no fence, so the trainer goes on publishing meanwhile. A keep has five steps:
 
-Until the change, a failure leaves nothing behind. After it nothing is undone, as another caller
-may have been told that the same version is kept.
+1. Check that the stores have room.
+2. Have two stores hold the version's chain.
+3. Change the log.
+4. Have two stores save that change.
+5. Check that two stores still hold the chain.
+
+Before the change, a failure leaves nothing behind. After the change nothing is undone, since
+another caller may have been told that the same version is kept.
 """
 
 import contextlib
@@ -52,7 +57,7 @@ class Keeper:
         return keep
 
     async def let_go(self, version: int) -> bool:
-        """Returns whether it was kept."""
+        """Ends a version's keep, and returns whether the version was kept."""
         state = first = await self._stores.quorum_read(self._timeout_s)
         with _uncertainty(version):
             while _has_same_keeps(state, first) or version in state.keep_versions:
@@ -61,7 +66,7 @@ class Keeper:
         return version in first.keep_versions
 
     async def _try_to_add(self, state: LogState, version: int) -> LogState:
-        """Returns a later state. If that lacks the keep, it has to be worked out again."""
+        """Tries to add a keep, and returns a later state. If that lacks the keep, try again."""
         if version in state.keep_versions:
             return await self._change(state, partial(add_keep, keep=_keep_of(state, version)))
         _, keyframe = state.find(version)
@@ -94,8 +99,11 @@ class Keeper:
             ) from None
 
     async def _replicate(self, state: LogState, keep: Chain, *, is_new: bool = False) -> None:
-        """A store that is too small for the keeps of `state` would then have no room for deltas.
-        So it fetches this one only if that is kept already, and would otherwise have one copy."""
+        """Has two stores hold a keep's chain.
+
+        A store that is too small for the keeps of `state` would be left with no room for deltas. So
+        it fetches the chain only if the version is kept already, and would otherwise have one copy.
+        """
         wish = Replicate(keep.head.attempt, keep.keyframes[0], frees_others=True)
         needed_bytes = keeps_bytes(*state.keeps) + publishing_bytes(state, self._every)
         try:
@@ -106,8 +114,11 @@ class Keeper:
             await self._stores.replicate(wish)
 
     async def _change(self, seen: LogState, change: Callable[[LogState], LogState]) -> LogState:
-        """Only on the keeps that two stores have seen. So two callers can't both take the last
-        room, and a log that has lost a keep can never get further than the stores that saw it."""
+        """Changes the log, but only if its keeps are still those that two stores have seen.
+
+        So two callers can't both take the last free space, and a log that has lost a keep can never
+        get further than the stores that saw the keep.
+        """
 
         def if_unchanged(state: LogState) -> LogState:
             check_follows(state, seen)

@@ -1,10 +1,10 @@
-"""Finds out which versions the bytes at hand belong to, so that only what they lack is fetched.
+"""This module finds which versions some local bytes belong to, so that only the rest is fetched.
 
-A chunk's hash says what it is, wherever it came from: an old buffer, a file or a checkpoint.
-Nothing is trusted for its name or its age. See journal/start-from-what-you-have.md.
+A chunk's hash identifies it, wherever it came from: an old buffer, a file or a checkpoint. Nothing
+is trusted for its name or its age. See journal/start-from-what-you-have.md.
 
-In each function, `chunks` are rising indexes of the target's chunks, and `hashes` has a row for
-each with the hash of what is at hand, or zeros.
+In each function, `chunks` are ascending indexes of the target's chunks. `hashes` has a row for
+each, with the hash of the local bytes, or zeros if there are none.
 """
 
 from collections.abc import Iterable, Sequence
@@ -20,32 +20,34 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.chain import Supply, named_manifest
 from weightrelay.weights.layout import Column
 
-_NEGLIGIBLE_SHARE = 0.02  # of the bytes: to fetch them whole costs about as much as one delta
+_NEGLIGIBLE_SHARE = 0.02  # Fetching this share of the bytes whole costs about as much as one delta.
 
 
 def differ(ours: ByteRows, theirs: ByteRows) -> npt.NDArray[np.bool_]:
-    """Row by row."""
+    """Returns whether each pair of rows differs."""
     return np.asarray((ours.view(np.uint64) != theirs.view(np.uint64)).any(axis=1))
 
 
 def numbers_of(runs: Sequence[range], chunks: Column) -> Column:
-    """The run that each chunk is in. The runs are in order, and leave out none of the chunks."""
+    """Returns the number of each chunk's run. The runs must be in order, and cover the chunks."""
     return np.searchsorted([run.stop for run in runs], chunks, side="right")
 
 
 class _Matches:
-    """It is shown the target, and then older and older versions of any layout."""
+    """This class matches chunks against the target, and then ever older versions of any layout."""
 
     def __init__(self, target: Manifest, chunks: Column, hashes: ByteRows) -> None:
         self._target, self._chunks, self._hashes = target, chunks, hashes
         self._spans = numbers_of(target.spans, chunks)
         self._is_at_hand = np.asarray(hashes.any(axis=1))
         self._sizes_bytes = target.layout.chunk_sizes_bytes[chunks] * self._is_at_hand
-        self._versions = np.zeros(len(chunks), np.int64)  # 0 while a chunk has matched none
+        # This is each chunk's newest matching version, or 0.
+        self._versions = np.zeros(len(chunks), np.int64)
         self._manifests: dict[int, Manifest] = {}
 
     def add(self, manifest: Manifest) -> None:
-        """A chunk that this version lacks is whole in a later delta, so it counts as matched."""
+        """Matches the unmatched chunks against a version. A chunk that this version lacks comes
+        whole in a later delta, so it counts as matched."""
         rows = np.flatnonzero(self._versions == 0)
         there = self._chunks[rows]
         if manifest.layout != self._target.layout:
@@ -56,12 +58,13 @@ class _Matches:
         self._manifests[manifest.version] = manifest
 
     def unmatched_share(self) -> float:
-        """A chunk that matches nothing costs its whole span, however small the chunk is."""
+        """Returns the share of the bytes to fetch whole. An unmatched chunk costs its whole
+        span."""
         is_lost = np.isin(self._spans, self._spans[self._is_at_hand & (self._versions == 0)])
         return float(self._sizes_bytes[is_lost].sum() / max(1, self._sizes_bytes.sum()))
 
     def starts(self) -> dict[int, Manifest]:
-        """A span of which nothing is at hand is better taken whole."""
+        """Returns each matched span's base version. A span with no local bytes is left out."""
         if not self._is_at_hand.any():
             return {}
         numbers = self._spans
@@ -75,8 +78,8 @@ class _Matches:
 def starts_among(
     versions: Iterable[Manifest], target: Manifest, chunks: Column, hashes: ByteRows
 ) -> dict[int, Manifest]:
-    """The target's spans that need only deltas, by number. Each comes with the newest of `versions`
-    whose later deltas are enough."""
+    """Returns the target's spans that need only deltas, by number. Each comes with the newest of
+    `versions` whose later deltas are enough."""
     matches = _Matches(target, chunks, hashes)
     for manifest in sorted(versions, key=lambda it: -it.version):
         matches.add(manifest)
@@ -86,10 +89,10 @@ def starts_among(
 async def find_starts(
     supply: Supply, state: LogState, target: Manifest, chunks: Column, hashes: ByteRows
 ) -> dict[int, Manifest]:
-    """`starts_among` the kept versions whose deltas cost less than a keyframe.
+    """Does what `starts_among` does, for the kept versions whose deltas cost less than a keyframe.
 
-    A rotten chunk matches none. So when little is left, the first version that doesn't help ends
-    the search.
+    A corrupt chunk matches no version. So when little is left unmatched, the first version that
+    doesn't help ends the search.
     """
     matches, manifest, before = _Matches(target, chunks, hashes), target, 1.0
     while True:

@@ -50,7 +50,7 @@ def memory_budget_bytes() -> int:
 class _Entry:
     item: Item
     data: memoryview
-    readers: int  # that are still expected
+    readers: int  # This many readers are still expected.
 
 
 class MemoryCache:
@@ -60,18 +60,18 @@ class MemoryCache:
         write: Callable[[Mapping[Item, Data]], Container[Item]],
         on_lost: Callable[[Item], None],
     ) -> None:
-        """`write` is called in a thread with a pack, and returns the items that the disk has taken.
-        `on_lost` is told of each unwritable item that is evicted."""
+        """Makes a cache. `write` is called in a thread with a pack, and returns the items that were
+        written. `on_lost` is called with each unwritable item that is evicted."""
         self.limit_bytes, self._write, self._on_lost = limit_bytes, write, on_lost
         self._entries: dict[Item, _Entry] = {}
-        # Each entry is in one of these four. The first two hold the queued ones.
+        # Each entry is in one of these four collections. The first two hold the queued entries.
         self._waiting = OrderedDict[_Entry, None]()
         self._writing: set[_Entry] = set()
         self._written = OrderedDict[_Entry, None]()
         self._unwritable = OrderedDict[_Entry, None]()
         self.size_bytes = self._queued_bytes = 0
-        self.refused = ItemSet()  # by the disk. These may have been evicted since.
-        # The threads are its own, so that a disk that hangs can't hold up the checks of pieces.
+        self.refused = ItemSet()  # The disk has refused these, which may have been evicted since.
+        # A separate pool keeps a hung disk from delaying the checks of pieces.
         self._pool = ThreadPoolExecutor(_MOST_WRITERS, "write-behind")
         self._writers: set[asyncio.Task[None]] = set()
         self._changes = Notifier()
@@ -92,7 +92,7 @@ class MemoryCache:
         return entry.data
 
     def serve_more(self, items: Iterable[Item], room_bytes: int) -> list[memoryview]:
-        """Serves the first of these, as far as they are here and fit in that room."""
+        """Serves the first few of these items, as far as they are here and fit in `room_bytes`."""
         found = []
         for item in items:
             if (data := self.get(item)) is None or (room_bytes := room_bytes - len(data)) < 0:
@@ -103,7 +103,7 @@ class MemoryCache:
 
     def write_behind(self, item: Item, data: Data, readers: int) -> bool:
         """Holds the item and queues its write. Returns False, and does neither, if the queue is
-        full. The caller must then write the item itself, which slows its source down."""
+        full. The caller must then write the item itself, which gives backpressure."""
         if self._queued_bytes + len(data) > _QUEUED_SHARE * self.limit_bytes:
             return False
         self._waiting[self._add(item, data, readers)] = None

@@ -1,8 +1,8 @@
-"""Finds the pieces in the files that hold packs. See docs/format.md.
+"""This module finds the pieces in the files that hold packs. See docs/format.md.
 
 A pack's file is only its pieces, end to end, and its name lists them. So a listing of the folder
 says what is held, and every byte of the file is under the checksum of one piece. A piece's header
-gives its length. If a header has rotted, the next piece is found by its name.
+gives its length. If a header is corrupt, the next piece is found by searching for its name.
 """
 
 import contextlib
@@ -29,11 +29,11 @@ from weightrelay.runtime.disk_calls import READS
 from weightrelay.storage.blobs import indexes_in
 
 _PAGE_BYTES = 4096
-_MOST_BAD_PAGES = 16  # A failing disk may need seconds for each, so the rest is then not tried.
+_MOST_BAD_PAGES = 16  # A failing disk may take seconds for each bad page, so reading stops here.
 
 
 class Extent(NamedTuple):
-    """Where a piece lies in its pack."""
+    """This is the place of a piece in its pack."""
 
     start_bytes: int
     size_bytes: int
@@ -44,10 +44,10 @@ class Extent(NamedTuple):
 
 
 class Located(NamedTuple):
-    extents: dict[int, Extent]  # by index, of the pieces whose headers were found
-    doubted: set[int]  # Those of them that fail their checksums may claim a wrong length.
-    is_sound: bool = False  # They were all found, and they fill the file.
-    error: OSError | None = None  # If part of the file could not be read, others may be there.
+    extents: dict[int, Extent]  # These are the pieces whose headers were found, by index.
+    doubted: set[int]  # These fail their checksums, so their lengths may be wrong.
+    is_sound: bool = False  # This is true if all pieces were found, and they fill the file.
+    error: OSError | None = None  # If part of the file was unreadable, more pieces may be there.
 
 
 def locate(path: str, attempt: Attempt, indexes: Sequence[int]) -> Located:
@@ -92,7 +92,7 @@ def search(data: bytes | bytearray, names: Iterable[PieceName]) -> Located:
     """Finds every intact piece of a pack, whatever has become of the others."""
     found, view, from_bytes = Located({}, set()), memoryview(data), 0
     for name in names:
-        for start_bytes in starts_of(name, data, from_bytes):  # Rot may give another its name.
+        for start_bytes in starts_of(name, data, from_bytes):  # Corruption may duplicate a name.
             with contextlib.suppress(Corrupt):
                 extent = Extent(start_bytes, min(claimed_size(view[start_bytes:]), len(data)))
                 found.extents.setdefault(name.index, extent)
@@ -105,7 +105,7 @@ def search(data: bytes | bytearray, names: Iterable[PieceName]) -> Located:
 
 
 class PackFile:
-    """One pack's file, and where its pieces lie once that is known for sure."""
+    """This is one pack's file, with its pieces' offsets once those are known for sure."""
 
     __slots__ = "_edges_bytes", "attempt", "indexes", "leaf"
 
@@ -120,13 +120,13 @@ class PackFile:
         return Extent(start_bytes, end_bytes - start_bytes)
 
     def extent(self, path: str, index: int) -> Extent:
-        """Raises Corrupt if the piece's header is damaged, and OSError if it can't be read."""
+        """Returns a piece's place. Raises Corrupt for a bad header, or OSError for a bad read."""
         if known := self.known_extent(index):
             return known
         found = locate(path, self.attempt, self.indexes)
         if index not in found.extents:
             raise found.error or Corrupt(f"{self.attempt}/p{index} was damaged on disk")
-        if found.is_sound:  # Otherwise the fault may pass, or be mended.
+        if found.is_sound:  # Otherwise don't cache, since the fault may pass or be repaired.
             self._edges_bytes = array("I", [0, *(it.end_bytes for it in found.extents.values())])
         return found.extents[index]
 
@@ -151,13 +151,13 @@ class PackFile:
 
 
 class PackTable:
-    """Says which pack of one attempt has a piece. It takes about 40 bytes for each piece, since a
-    store may keep a million. Every method may be called from any thread."""
+    """This class maps the pieces of one attempt to their packs. It takes about 40 bytes for each
+    piece, since a store may keep a million. Every method may be called from any thread."""
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self.packs: dict[str, PackFile] = {}  # by leaf
-        self._indexes, self._owners = array("I"), list[PackFile]()  # sorted by index
+        self.packs: dict[str, PackFile] = {}  # The keys are leaves.
+        self._indexes, self._owners = array("I"), list[PackFile]()  # These are sorted by index.
 
     def find(self, index: int) -> PackFile | None:
         with self._lock:
@@ -165,7 +165,7 @@ class PackTable:
             return self._owners[at] if index in self._indexes[at : at + 1] else None
 
     def add(self, pack: PackFile, *, is_new: bool) -> None:
-        """If another pack has some of its pieces too, they are read from this one.
+        """Adds a pack. If another pack has some of its pieces too, they are read from this pack.
 
         A pack that was only listed does not replace the entry that its writer has made meanwhile.
         """

@@ -1,9 +1,9 @@
-"""Gathers the pieces that a publisher uploads into packs. See journal/packs.md.
+"""This module batches the pieces that a publisher uploads into packs. See journal/packs.md.
 
-A pack closes when the next piece would not fit, or a moment after its first piece. While the stores
-still owe replies to several packs, it stays open until one of those replies comes. So packs are
-small and prompt when the stores keep up, and grow to their full size when the stores fall behind.
-A rank that will be coding for a long time lets each pack wait longer, to spare its own cores.
+A pack closes when the next piece would not fit, or a moment after its first piece. While several
+earlier packs are unconfirmed, it stays open until a confirmation comes. So packs are small and
+prompt when the stores keep up, and grow to their full size when the stores fall behind. A rank that
+will be encoding for a long time lets each pack wait longer, to save CPU time.
 """
 
 import asyncio
@@ -18,11 +18,11 @@ from weightrelay.runtime.threads import in_thread_if_large
 from weightrelay.runtime.waiting import Notifier
 
 _LINGER_S = 0.002
-_BUSY_PACKS = 4  # With this many unconfirmed, only a full pack is sent.
+_BUSY_PACKS = 4  # With this many packs unconfirmed, only a full pack is sent.
 
 
 class _Batch:
-    """The items of one pack, and the task that sends them."""
+    """This holds the items of one pack, and the task that sends them."""
 
     sending: asyncio.Task[None]
 
@@ -43,7 +43,7 @@ class _Batch:
 
 
 class PackQueue:
-    """It holds only what its callers are waiting for, so they set the limit on its memory."""
+    """This queue holds only the items whose callers are waiting, so callers bound its memory."""
 
     def __init__(self, send: Callable[[Pack], Awaitable[None]]) -> None:
         self._send = send
@@ -54,7 +54,7 @@ class PackQueue:
 
     @contextlib.contextmanager
     def gathering(self, longest_s: float) -> Iterator[None]:
-        """Meanwhile a pack waits this long for more pieces, if that is longer than usual."""
+        """Lets each pack wait up to `longest_s` for more pieces, within the `with` block."""
         self._gathering_s = max(longest_s - _LINGER_S, 0.0)
         try:
             yield

@@ -1,4 +1,4 @@
-"""How a piece or a manifest is named in a request's path, and how long it may be."""
+"""This module gives the request path and the size limit of a piece or a manifest."""
 
 from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES

@@ -1,8 +1,8 @@
-"""Makes a version's bits from a route. Workers, compaction, `export` and the publisher all use
-this.
+"""This module rebuilds a version's weights from a *route*: a base and the steps to apply to it.
 
-Each chunk is visited once: the whole chain is applied to it while in cache. Many chunks are
-planned, decoded and hashed at one go, because threads queue for the GIL (journal/threads.md).
+Workers, compaction, `export` and the publisher all use it. Each chunk is visited once, and the
+whole chain is applied to the chunk while it is in the CPU's cache. Many chunks are planned, decoded
+and hashed in one call, because threads queue for the GIL (journal/threads.md).
 """
 
 from collections.abc import Callable, Sequence
@@ -24,30 +24,30 @@ from weightrelay.weights.layout import Column, Layout, as_column
 
 T = TypeVar("T")
 
-_PIECES_PER_THREAD_BYTES = 24 << 20  # a span of a keyframe, and of each delta after it
-_LEAST_THREADS = 4  # Even one thread needs several spans on their way.
+_PIECES_PER_THREAD_BYTES = 24 << 20  # This holds one span of a keyframe and of each later delta.
+_LEAST_THREADS = 4  # Even one thread needs several spans in flight.
 
 
 class Held(NamedTuple):
-    """Bits at hand, with a row for each chunk that is to be made."""
+    """This describes the local bytes, with a row for each chunk that is to be made."""
 
     places: Places
-    hashes: ByteRows  # zeros where nothing is known
+    hashes: ByteRows  # A row is zeros if its hash is unknown.
 
 
 class Made(NamedTuple):
     checks: ByteRows
-    repaired: list[int]  # the chunks that the route didn't give, and that were fetched alone
+    repaired: list[int]  # These chunks came out wrong, and were fetched singly.
 
 
 def encode_span(name: PieceName, layout: Layout, span: range, bits: Places) -> bytes:
-    """A piece that needs no base."""
+    """Encodes a span as a piece that needs no base."""
     body, sizes_bytes = encode_rows(bits, None, layout.chunk_dtypes[span.start : span.stop])
     return encode_piece(name, span.start, [body], sizes_bytes=sizes_bytes)
 
 
 async def fetch_slices(supply: Supply, step: Step, indexes: range) -> list[Piece]:
-    """All at once, since none of them can be decoded without the others."""
+    """Fetches a piece's slices concurrently, since none can be decoded without the others."""
     if len(indexes) == 1:
         return [await supply.piece(step, indexes.start)]
     slices: dict[int, Piece] = {}
@@ -61,7 +61,7 @@ async def fetch_slices(supply: Supply, step: Step, indexes: range) -> list[Piece
 
 class Rebuilder:
     def __init__(self, supply: Supply, pool: Executor, threads: int = 1) -> None:
-        """It keeps enough pieces in memory to occupy that many of the pool's threads."""
+        """Makes a rebuilder that keeps enough pieces in memory to occupy `threads` threads."""
         self._supply = supply
         self._pool = pool
         self._memory = ByteSemaphore(max(threads, _LEAST_THREADS) * _PIECES_PER_THREAD_BYTES)
@@ -74,9 +74,9 @@ class Rebuilder:
         out: Places,
         held: Sequence[Held] = (),
     ) -> Made:
-        """On return, every row of `out` has been hashed, and is that chunk of the target.
+        """Builds chunks of the target in `out`. On return, every row has been verified by hash.
 
-        The first of `held` that has a chunk's base is used. It may be `out` itself.
+        Each chunk's base comes from the first of `held` that has it, which may be `out` itself.
         """
         indexes = as_column(chunks)
 
@@ -113,7 +113,7 @@ class Rebuilder:
             ]
             return decode(links, _chosen(held, starts))
 
-        # Calls that go on side by side share a piece that is wider than their chunks.
+        # Concurrent calls share a piece that is wider than their chunks, so each claims a share.
         size_bytes = sum(
             step.size_bytes(index) * min(1, len(chunks) / len(step.piece_chunks[index]))
             for step, indexes in wanted
@@ -124,7 +124,7 @@ class Rebuilder:
             return await in_thread(self._pool, apply)
 
     async def _repair(self, target: Manifest, index: int, out: Places) -> ByteRows:
-        """Returns the chunk's check."""
+        """Fetches one chunk whole into `out`, and returns the chunk's check."""
         layout = target.layout
         bits = memoryview(bytearray(layout.chunk_sizes_bytes.item(index)))
         await self._supply.chunk(target, index, bits)
@@ -141,7 +141,7 @@ def _row_of(places: Places, row: int) -> Places:
 
 
 def _chosen(held: Sequence[Held], choices: Column) -> Places:
-    """For each row, that row of the bits that `choices` names, or none for -1."""
+    """Returns each row's place in the element of `held` that `choices` names, or none for -1."""
     chosen = Places([], np.zeros_like(choices), np.zeros_like(choices), ABSENT)
     for number, (own, _) in enumerate(held):
         if (is_own := choices == number).any():

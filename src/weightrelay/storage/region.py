@@ -1,7 +1,7 @@
-"""Reads any kept version through a region's relays, as one who is no part of the fleet.
+"""This module reads any kept version through a region's relays, for a reader outside the fleet.
 
-Nothing rests on a relay's word. A store signs the log's state for a nonce made here, and that state
-names the manifests, which name the pieces. `relay/lending.py` is the other end.
+The relays are not trusted. A store signs the log's state for a nonce made here, and that state
+names the manifests, which name the pieces. `relay/lending.py` is the server side.
 """
 
 import secrets
@@ -20,11 +20,13 @@ from weightrelay.storage.remote import Remote
 T = TypeVar("T")
 
 _HEDGE_S, _TIMEOUT_S = 1.0, 8.0
-_PATIENCE = 4  # times that with a store: a sound relay makes its readers wait for the live deltas
+# Hedge this many times later than with a store, since a healthy relay makes its readers wait for
+# the live deltas.
+_PATIENCE = 4
 
 
 class _InFixedTurns(Sources):
-    """Every reader asks the same relay for a piece, so the relays don't both bring it in."""
+    """Every reader asks the same relay for a given piece, so that only one relay downloads it."""
 
     async def hedged(
         self, ask: Callable[[str], Awaitable[T]], *, hedge_s: float | None, turn: int | None = None

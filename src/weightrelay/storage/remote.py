@@ -1,4 +1,4 @@
-"""Single requests for a manifest, a piece or a chunk. Nothing is returned before it is checked."""
+"""This module requests single manifests, pieces and chunks, and checks each before returning it."""
 
 from collections.abc import Callable
 from functools import cache, partial
@@ -29,14 +29,14 @@ _COMMIT_HEDGE_S, _COMMIT_TIMEOUT_S = 1.0, 8.0
 
 
 class Remote:
-    """What the publisher and `export` rebuild versions from, and workers repair them from."""
+    """The publisher and `export` rebuild versions from this supply, and workers repair from it."""
 
     def __init__(self, sources: Sources, wanted: Callable[[Layout], Mask] | None = None) -> None:
         self._sources, self._wanted = sources, wanted
         self._pieces = WidePieces(self._fetch_piece, _RECENT_BYTES)
 
     def narrowed_to(self, layout: Layout, chunks: Column) -> "Remote":
-        """One whose pieces have the codings of only these chunks, in a version of any layout."""
+        """Returns a supply whose pieces encode only these chunks, in a version of any layout."""
 
         @cache
         def wanted(other: Layout) -> Mask:
@@ -54,21 +54,22 @@ class Remote:
         async def ask(address: str) -> memoryview:
             path = f"/chunks/{manifest.attempt}/{index}"
             coded = await self._sources.client.transfer(address, "GET", path)
-            bits = memoryview(bytearray(len(out)))  # Two may be answering, and one of them lying.
+            # Use a buffer for each hedged request, since one of two sources may be lying.
+            bits = memoryview(bytearray(len(out)))
             await in_thread(None, open_chunk, manifest, index, coded, bits)
             return bits
 
         out[:] = await self._sources.hedged(ask, hedge_s=_CHUNK_HEDGE_S, turn=index)
 
     async def committed(self, version: int) -> Entry | None:
-        """What was committed under this number, if that is still on record."""
+        """Returns what was committed under this number, if that is still on record."""
         try:
             return (await self.signed_commit(version))[0]
         except Missing:
             return None
 
     async def signed_commit(self, version: int) -> tuple[Entry, bytes]:
-        """With the store's signed word, as it came."""
+        """Returns a version's entry, and the store's signed record of the commit as received."""
         client, path = self._sources.client, f"/committed/{version}"
 
         async def ask(address: str) -> tuple[Entry, bytes]:
@@ -87,8 +88,8 @@ class Remote:
         return await self._get(name, partial(open_piece, step, index))
 
     async def _get(self, item: Item, check: Callable[[memoryview], T], chunks: bytes = b"") -> T:
-        """A transfer fails within seconds if the store has frozen. But one file may hang on a disk
-        that otherwise works, so at length another store is asked too."""
+        """Fetches and checks an item, with a late hedge. A transfer fails within seconds if a store
+        freezes, but the read of one file may hang on a disk that otherwise works."""
 
         async def ask(address: str) -> T:
             data = await self._read(address, item, chunks)

@@ -1,9 +1,9 @@
-"""Puts one pack on a store, or gets one piece, over a channel. `storage/items.py` is the other end.
+"""This module puts one pack on a store, or gets one piece. `storage/items.py` is the server side.
 
-    put:  Put -> Room -> Part -> Stored        get:  Get -> Part, Part, ...
-
-The store may answer Refused in place of any of its messages. It says Room before the pack is sent,
-and so holds only what it can write, however many ranks there are.
+The messages of a put are Put, Room, Part and Stored. Those of a get are Get and one or more Parts.
+The store may answer Refused in place of any of its messages. A pack is sent only after the store
+has said Room, which is backpressure: the store holds only what it can write, however many ranks
+there are.
 """
 
 import asyncio
@@ -39,12 +39,12 @@ class _Message(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 class Put(_Message, frozen=True):
     series: Series
-    # The position and the size in bytes of each item in the pack.
+    # These are the position and the size in bytes of each item in the pack.
     items: Annotated[list[tuple[Position, Natural]], msgspec.Meta(max_length=MAX_PACK_PIECES)]
 
     @classmethod
     def of(cls, index: Index) -> "Put":
-        """The items must be of one series."""
+        """Makes the request for a pack, whose items must be of one series."""
         return cls(locate(index[0][0])[0], [(locate(item)[1], size) for item, size in index])
 
     @property
@@ -55,7 +55,7 @@ class Put(_Message, frozen=True):
 class Get(_Message, frozen=True):
     series: Series
     position: Position
-    # A bitmap of those that are wanted, for an excerpt. Otherwise it is empty.
+    # This is a bitmap of the wanted chunks, for an excerpt. Otherwise it is empty.
     chunks: Annotated[bytes, msgspec.Meta(max_length=MAX_SPAN_CHUNKS // 8)]
 
 
@@ -69,11 +69,11 @@ class Part(_Message, frozen=True):
 
 
 class Stored(_Message, frozen=True):
-    store: str  # its name
+    store: str  # This is the store's name.
 
 
 class Refused(_Message, frozen=True):
-    status: int  # as over HTTP
+    status: int  # This is an HTTP status code.
     reason: Annotated[str, msgspec.Meta(max_length=REASON_LENGTH)]
 
 
@@ -83,7 +83,7 @@ _Frame: Any = Annotated[
 
 
 async def put(client: Client, address: str, pack: Pack) -> str:
-    """Returns the store's name, once every item of the pack is fsynced there."""
+    """Uploads a pack, and returns the store's name once every item is fsynced there."""
 
     async def talk(channel: Channel) -> _Message:
         await channel.send([Put.of(pack.contents)])
@@ -96,7 +96,7 @@ async def put(client: Client, address: str, pack: Pack) -> str:
 
 
 async def get(client: Client, address: str, name: PieceName, chunks: bytes = b"") -> memoryview:
-    """The caller must check it."""
+    """Downloads a piece, which the caller must check."""
     parts: list[memoryview] = []
 
     async def talk(channel: Channel) -> _Message:
@@ -113,7 +113,7 @@ async def get(client: Client, address: str, name: PieceName, chunks: bytes = b""
     expect(await client.exchange(address, GET_PATH, talk, MAX_PIECE_BYTES), Part, address)
     if len(parts) == 1:
         return parts[0]
-    return await in_thread(None, lambda: np.concatenate(parts).data)  # without the GIL
+    return await in_thread(None, lambda: np.concatenate(parts).data)  # NumPy releases the GIL.
 
 
 async def receive(channel: Channel) -> _Message:
@@ -122,7 +122,7 @@ async def receive(channel: Channel) -> _Message:
 
 
 async def receive_long(channel: Channel, on_bytes: Callable[[], None]) -> _Message:
-    """Calls `on_bytes` now and then, for as long as more of the message arrives."""
+    """Receives a large message, and calls `on_bytes` periodically while it keeps arriving."""
     while True:
         arrived_bytes = channel.arrived_bytes()
         with contextlib.suppress(TimeoutError):

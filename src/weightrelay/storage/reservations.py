@@ -1,9 +1,12 @@
-"""Room on a disk for the keyframes that are being compacted.
+"""This module reserves disk space for the keyframes that are being compacted.
 
 A compacted keyframe is as large as sixty deltas, so it is begun only if all of it fits. A relay can
-do without it, and deletes an unfinished one as soon as a delta needs the room. A store can't: its
-chain only grows, so a keyframe that gave way might never fit again. There the deltas wait instead.
-A finished one is never deleted here, as the store may have vouched for it: the log releases that.
+do without the keyframe, and deletes an unfinished one as soon as a delta needs the space. A store
+can't, because its chain only grows, so an evicted keyframe might never fit again. On a store the
+deltas wait instead.
+
+A finished keyframe is never evicted here, since the store may have confirmed that it holds it. Only
+the log releases such a keyframe.
 """
 
 from collections.abc import Callable
@@ -19,13 +22,13 @@ from weightrelay.storage.disk_files import DiskFiles
 
 # Optional work leaves this share of the disk free, for the deltas that arrive while it runs.
 _HEADROOM = 0.05
-# A keyframe's size is guessed from the last one's. Deltas leave room for it to be this much larger.
+# A keyframe's size is estimated from the last one's. Deltas leave room for this much growth.
 _GROWTH = 0.02
 
 
 @dataclass
 class _Reservation:
-    """Room for one compacted keyframe."""
+    """This is the space reserved for one compacted keyframe."""
 
     size_bytes: int
     held_bytes: int
@@ -41,8 +44,10 @@ class Reservations:
         self._files = files
         self._delete_keyframe = delete_keyframe
         self._reservations: dict[Attempt, _Reservation] = {}
-        self._outgrown_bytes: dict[Attempt, int] = {}  # what a keyframe is known to need at least
-        self._may_have_quota = False  # It has refused an optional write that seemed to fit.
+        # These keyframes have outgrown their estimates, and need at least this much.
+        self._outgrown_bytes: dict[Attempt, int] = {}
+        # This is set when the disk refuses a write that seemed to fit.
+        self._may_have_quota = False
 
     def __contains__(self, attempt: Attempt) -> bool:
         return attempt in self._reservations
@@ -53,16 +58,16 @@ class Reservations:
 
     @property
     def reserved_bytes(self) -> int:
-        """What deltas must leave free, for the unfinished keyframes."""
+        """Returns the bytes that deltas must leave free for the unfinished keyframes."""
         unfinished = (it for it in list(self._reservations.values()) if it.missing)
         return sum(it.wanted_bytes + int(_GROWTH * it.size_bytes) for it in unfinished)
 
     def shortfall_bytes(
         self, size_bytes: int, attempt: Attempt | None = None, headroom: float = _HEADROOM
     ) -> int:
-        """How much room is lacking for optional work of this size, or 0.
+        """Returns how many bytes are lacking for optional work of this size, or 0.
 
-        What is already written of the keyframe of `attempt` counts towards it.
+        What is already written of the keyframe of `attempt` counts towards that size.
         """
         own = self._reservations.get(attempt) if attempt else None
         if own and not own.missing:
@@ -76,11 +81,11 @@ class Reservations:
         )
 
     def capacity_bytes(self) -> int:
-        """How much the disk may hold in all, and still take optional work."""
+        """Returns how much the disk may hold in all, and still take optional work."""
         return int((1 - _HEADROOM) * (self._files.used_bytes + self._files.free_bytes()))
 
     def reserve(self, step: Step, size_bytes: int) -> None:
-        """For a compacted keyframe of about this size. After NoSpace, none of it is held."""
+        """Reserves space for a compacted keyframe, or deletes its pieces and raises NoSpace."""
         attempt, files = step.manifest.attempt, self._files
         with files.rearranging:
             if attempt not in self._reservations:
@@ -93,12 +98,12 @@ class Reservations:
                 self._check_quota(attempt)
 
     def put(self, name: PieceName, data: bytes | bytearray | memoryview) -> None:
-        """An optional write. Once the rest of its keyframe no longer fits, all of it is deleted."""
+        """Makes an optional write. If the rest of the keyframe won't fit, all of it is deleted."""
         with self._files.rearranging:
             if (reservation := self._reservations.get(name.attempt)) is None:
                 raise NoSpace(f"the keyframe of version {name.attempt.version} has given way")
             if name not in reservation.missing and self._files.holds(name):
-                return  # It has been both copied and made here, and must be counted once.
+                return  # The piece was both copied and computed here, and must be counted once.
             if (held_bytes := reservation.held_bytes + len(data)) > reservation.size_bytes:
                 reservation.size_bytes = self._outgrown_bytes[name.attempt] = held_bytes
             self._check_fits(name.attempt)
@@ -114,13 +119,13 @@ class Reservations:
                 reservation.missing.remove(name)
 
     def give_up(self, attempt: Attempt) -> None:
-        """Deletes the keyframe that was made of this version, and leaves its delta."""
+        """Deletes a version's compacted keyframe, and leaves its delta."""
         with self._files.rearranging:
             self._reservations.pop(attempt, None)
             self._delete_keyframe(attempt)
 
     def end(self, attempt: Attempt) -> None:
-        """The keyframe has become required, or its version is being deleted."""
+        """Ends a reservation, when the keyframe becomes required or its version is deleted."""
         with self._files.rearranging:
             self._reservations.pop(attempt, None)
             self._outgrown_bytes.pop(attempt, None)

@@ -1,7 +1,7 @@
-"""Whether a disk is suspected of rotting.
+"""This module tracks whether a disk is suspected of corrupting data (bit rot).
 
-One damaged file is seldom the only one. So from then on the disk is suspected, across restarts too,
-until a whole pass of the scrub has found no more.
+One damaged file is seldom the only one. So after any damage the disk is suspected, across restarts
+too, until a whole pass of the scrub has found no more.
 """
 
 import contextlib
@@ -13,7 +13,7 @@ class Rot:
     def __init__(self, folder: Path) -> None:
         self._path = folder / "rotting"
         self._lock = threading.Lock()
-        self.found_count = 0  # of damaged files, since this process started
+        self.found_count = 0  # This counts the damaged files since this process started.
         self.is_suspected = self._path.exists()
 
     def note_damage(self) -> None:

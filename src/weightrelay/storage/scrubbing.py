@@ -1,4 +1,4 @@
-"""Reads all that a node keeps, so that rot is found before the data is needed."""
+"""This module rereads all that a node keeps, to find corruption before the data is needed."""
 
 import asyncio
 import contextlib
@@ -25,7 +25,7 @@ async def scrub(
     contents: Callable[[Attempt], list[T]],
     read: Callable[[T], Awaitable[object]],
 ) -> None:
-    """Reads everything once: slowly, unless the disk is suspected of rotting."""
+    """Reads everything once. It is rate-limited, unless the disk is suspected of corruption."""
     for attempt in await in_thread(pool, blobs.attempts):
         for item in await in_thread(pool, contents, attempt):
             began_s = now_s()

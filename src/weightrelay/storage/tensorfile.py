@@ -1,4 +1,4 @@
-"""The name under which scripts outside the project open checkpoints: see `files/tensorfile.py`."""
+"""This module re-exports `files/tensorfile.py` under the name that outside scripts import."""
 
 from weightrelay.files.tensorfile import TensorFiles
 
