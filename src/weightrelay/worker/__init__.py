@@ -1,1 +1,1 @@
-"""The worker: builds each version beside the one it serves, swaps, and admits rollouts."""
+"""The worker builds each version while it serves the last, swaps to it, and admits rollouts."""

@@ -1,4 +1,4 @@
-"""One buffer in shared memory: its files and their pages. `buffers.py` swaps and pins the two."""
+"""This module holds one buffer's files in shared memory. `buffers.py` swaps and pins buffers."""
 
 import asyncio
 import contextlib
@@ -28,16 +28,16 @@ from weightrelay.worker.room import advice, header_of
 if TYPE_CHECKING:
     from weightrelay.worker.buffers import Pin
 
-_COPIED_BYTES = 32 << 20  # at a time. It is a multiple of what `take_pages` takes at once.
+_COPIED_BYTES = 32 << 20  # This is copied at a time, and is a multiple of `take_pages`' unit.
 
 
 class Buffer:
-    """A valid safetensors file, and a Hugging Face folder of it and the version's small files.
+    """A buffer is a valid safetensors file, in a Hugging Face folder with the small files.
 
-    It holds this host's part. Methods that take a span of the whole model deal only with the
-    part's chunks in it.
+    It holds this host's part. Methods that take a span of the whole model deal only with the part's
+    chunks in that span.
 
-    A name is never reused, so a reader's old mapping stays sound. Making and removing a buffer
+    A file name is never reused, so a reader's old mapping stays valid. Making and removing a buffer
     take time in proportion to its size, so they belong on a thread.
     """
 
@@ -51,34 +51,39 @@ class Buffer:
         *,
         is_single: bool = False,
     ) -> None:
-        """It takes over the weights' file of the buffer that it `replaces`, which has the same
-        tensors, and what that file is known to hold. Otherwise that is made out of any `spare`,
-        and its `pages`."""
-        self.layout = layout = selection.layout  # of the part
+        """Makes the files.
+
+        The buffer takes over the weights' file, and the known hashes, of the buffer that it
+        `replaces`, which must have the same tensors. Otherwise it reuses any `spare` file, and that
+        file's `pages`.
+        """
+        self.layout = layout = selection.layout  # This is the part's layout.
         self.folder: Path = replaces.folder if replaces else folder / secrets.token_hex(8)
         self.path = self.folder.with_suffix(".safetensors")
         self._is_single = is_single
         self.header = header_of(layout)
         self.header_hash = hash_chunk(self.header)
-        self.manifest: Manifest | None = None  # from its staging until it is claimed again
+        self.manifest: Manifest | None = None  # This is set from staging until the next claim.
         self.scrubbed_at_s = 0.0  # The hashing before its swap counts as a scrub.
         self.pins: set[Pin] = set()
         self.pins_taken = 0
-        self.pins_checked = 0  # These had ended when the last search for rot began.
-        self.was_loaded = False  # An engine may keep what it has read here, and knows of no rot.
+        self.pins_checked = 0  # This many pins had ended when the last search for rot began.
+        # If true, an engine may still hold what it read here, even if that was corrupt.
+        self.was_loaded = False
         # This is clear only while the buffer is patched after its swap.
         self.written = asyncio.Event()
         self.written.set()
-        self.patch_count = 0  # of those that have ended
+        self.patch_count = 0  # This counts the patches that have finished.
         self.loans = Loans(self.path)
-        self.is_deleted = False  # by someone else, as far as `look_for_files` has found
+        self.is_deleted = False  # `look_for_files` has found that another program deleted a file.
         self._is_edited = False
-        self.is_overdue = False  # The time of its pins is up.
+        self.is_overdue = False  # This is true once the pins' time limit has passed.
         self._weights_file: MappedFile | None = None
         self._private: MappedFile | None = None
         self._small_files: dict[str, MappedFile] = {}
-        self._named: dict[str, MappedFile] = {}  # what a reader must find in a folder
-        weights, known = slice(layout.weights.chunk_count), None  # The files' rows come later.
+        self._named: dict[str, MappedFile] = {}  # A reader must find these files in a folder.
+        # The small files' rows come later.
+        weights, known = slice(layout.weights.chunk_count), None
         try:
             if replaces:
                 known = replaces.contents.hashes[weights].copy(), replaces.contents.checks[weights]
@@ -88,7 +93,7 @@ class Buffer:
             self._remove_folder()
             self._remove_weights()
             raise
-        self.data = self._file[len(self.header) :]  # the weights, without the files
+        self.data = self._file[len(self.header) :]  # This has the weights, but no small files.
         files = [file.view for file in self._small_files.values()]
         self.contents: Contents = Contents(selection, self.data, files)
         if known:
@@ -124,7 +129,7 @@ class Buffer:
         return bool(self._weights_file and self._weights_file.lacks_pages(*self._in_file(rows)))
 
     def take_pages(self, rows: slice) -> None:
-        """Before they are first read or written."""
+        """Allocates these rows' pages, which must be done before their first read or write."""
         with as_no_space(self.folder.parent, self.layout, is_single=self._is_single):
             if file := self._weights_file:
                 file.take_pages(*self._in_file(rows))
@@ -138,7 +143,7 @@ class Buffer:
         return start + int(edges[rows.start]), min(start + int(edges[rows.stop]), len(self._file))
 
     def look_for_files(self) -> bool:
-        """Whether all that a reader opens is still there."""
+        """Returns whether every file that a reader opens is still there, and unedited."""
         in_folder = (self.folder / name for name in (WEIGHTS_FILE, *self.layout.files))
         self.is_deleted |= not all(map(Path.exists, (self.path, pins_file(self.path), *in_folder)))
         self.is_deleted |= self.look_for_edits()
@@ -149,12 +154,12 @@ class Buffer:
         return self.pins_taken - len(self.pins)
 
     def can_be_reused(self) -> bool:
-        """Once it has no pins. If not, it must be replaced."""
+        """Returns whether the unpinned buffer can be written again, or else must be replaced."""
         self.loans.notice_returns()
         return self.look_for_files() and not is_reserved(self.path)
 
     def look_for_edits(self) -> bool:
-        """Whether a reader may have found, under one of its names, other bytes than it maps."""
+        """Returns whether one of the buffer's paths may have led a reader to other bytes."""
         folders = self.folder, *self.loans.folders
         for name, file in self._named.items():
             for path in [it / name for it in folders] + [self.path] * (name == WEIGHTS_FILE):
@@ -162,13 +167,16 @@ class Buffer:
         return self._is_edited
 
     def map_privately(self) -> MappedFile:
-        """The weights' file for an engine, whose code must not be able to change it."""
+        """Maps the weights copy-on-write for an engine, whose code must not change them."""
         self.was_loaded = True
         self._private = self._private or MappedFile.open_private(self.path)
         return self._private
 
     def remove(self, keep_bytes: int = 0) -> MappedFile | None:
-        """That much of the weights' file stays as a spare. The caller releases its pages."""
+        """Deletes the buffer, but keeps `keep_bytes` of the weights' file as a spare.
+
+        Returns the spare's pages, if any, which the caller must release.
+        """
         self._forget_and_remove_folder()
         return self._remove_weights(keep_bytes)
 
@@ -181,7 +189,7 @@ class Buffer:
         return pages
 
     def _forget_and_remove_folder(self) -> None:
-        # First, so that whoever reads without a pin finds afterwards that what it read is void.
+        # Forget first, so that a reader without a pin finds afterwards that its read is void.
         self.contents.forget(self.contents.all_rows)
         self._remove_folder()
 
@@ -193,7 +201,7 @@ class Buffer:
             file.release()
 
     def view(self, chunk: Chunk) -> memoryview:
-        """The chunk may be numbered as in the whole model or as in the part."""
+        """Returns a chunk's bytes. It may be numbered as in the whole model or as in the part."""
         if file := self._small_files.get(chunk.tensor.name):
             return file.view[chunk.in_tensor]
         return self.data[self.layout.starts_bytes[chunk.tensor.name] :][chunk.in_tensor]
@@ -207,17 +215,18 @@ class Buffer:
             file.view[:] = data
 
     def move_bytes(self, moves: Iterable[tuple[int, int, int]]) -> None:
-        """Within the weights' file: from where, to where and how many. It forgets what it held."""
+        """Makes (from, to, size) moves within the weights' file, and forgets all the hashes."""
         assert self._weights_file and self.manifest is None and not self.pins
         self.contents.forget(self.contents.all_rows)
         for move in moves:
             self._weights_file.move(*move)
 
     def move_to_new_files(self, own: Callable[["Buffer"], None]) -> None:
-        """Replaces this buffer with a copy, which it hands to `own` as soon as that exists.
+        """Replaces this buffer with a copy, which it hands to `own` as soon as the copy exists.
 
-        Each part passes through private memory, and its pages are freed before the copy takes any.
-        So the move needs no room in shared memory. This buffer is removed even if the move fails.
+        Each slice passes through private memory, and its pages are freed before the copy allocates
+        any. So the move needs no extra shared memory. This buffer is removed even if the move
+        fails.
         """
         assert self._weights_file is not None
         old, hashes, new = self._weights_file, self.contents.hashes.copy(), None
@@ -255,7 +264,7 @@ class Buffer:
 
     @contextlib.asynccontextmanager
     async def writing(self, rows: slice, *, takes_pages: bool = True) -> AsyncIterator[ByteRows]:
-        """As `Contents.writing`. Unless it `takes_pages`, the writer must call `take_pages`."""
+        """Acts as `Contents.writing`. Without `takes_pages`, the writer must call `take_pages`."""
         async with self.contents.writing(rows) as held:
             assert self.manifest is None and not self.pins
             if takes_pages and self.lacks_pages(rows):
@@ -266,7 +275,7 @@ class Buffer:
 def _taken_bytes(path: Path) -> int:
     with contextlib.suppress(FileNotFoundError):
         return 512 * path.stat().st_blocks
-    return sys.maxsize  # It is to be replaced, and will take no more.
+    return sys.maxsize  # A deleted file will be replaced, and will take no more pages.
 
 
 @contextlib.contextmanager
@@ -276,6 +285,6 @@ def as_no_space(folder: Path, layout: Layout, *, is_single: bool) -> Iterator[No
     except OSError as error:
         if error.errno not in (errno.ENOSPC, errno.ENOMEM):
             raise
-        # The room was there when it was checked, and pages are taken later.
+        # There was room at the earlier check, but pages are allocated lazily.
         hint = "if it has that room, look for other files there"
         raise NoSpace(f"{advice(folder, layout, is_single=is_single)}; {hint}") from None

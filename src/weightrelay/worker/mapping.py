@@ -1,28 +1,29 @@
-"""A memory-mapped file whose memory can be released while views of it still exist.
+"""This module maps files so that their memory can be released while views of them still exist.
 
 A deleted file keeps its memory for as long as any process maps it, and Python unmaps a file only
 when its last view is gone. Shared memory has room for just two buffers, so one forgotten view (in a
 variable, a traceback or an engine) would keep a worker from ever allocating another. Here the views
-belong to a range of addresses, and the file is mapped over that range and later taken out of it.
+belong to a range of addresses, and the file is mapped over that range and later removed from it.
 
 Every call that takes time in proportion to the size releases the GIL, and works in small slices,
 because another thread that maps memory has to wait for the slice in progress.
 
-A reader that is paused can't unmap anything, so `delete_mapped` frees the memory under it. It must
-never do that to a reader that may go on reading: a hole reads as zeros, or, once shared memory is
-full again, kills the process. Two locks tell it who is there, even after the worker has crashed.
-One is on the file, and lasts as long as a reader's mapping. The other is held by `reading`.
+A paused reader can't unmap anything, so `delete_mapped` frees the memory under it by punching a
+hole. That must never happen to a reader that may go on reading: a hole reads as zeros, or kills the
+process once shared memory is full again. Two file locks show which readers exist, even after the
+worker has crashed. One is on the file, and lasts as long as a reader's mapping. `reading` holds the
+other.
 
 A file that such a reader may go on reading is kept under another name, as a *spare*, and the next
-buffer is made out of it. Its pin has been revoked by then, so its bytes may change, but it may
-never shrink. A worker that stops unlinks its spares, since nothing might ever delete them later.
-The kernel then frees each when its last reader lets go.
+buffer reuses it. The reader's pin has been revoked by then, so the file's bytes may change, but the
+file must never shrink. A worker that stops unlinks its spares, since nothing might delete them
+later. The kernel then frees each spare when its last reader unmaps it.
 
-Freeing 140 GB and taking them again would need over a minute, and even mapping them again 15 s. So
-for a new layout the old file always becomes a spare, and its page tables move to the new mapping.
+Freeing 140 GB and allocating it again would take over a minute, and even remapping it 15 s. So for
+a new layout the old file always becomes a spare, and its page tables move to the new mapping.
 
-A new file has almost no memory. A page that can't be had when it is touched would kill the process,
-so `take_pages` comes before any use. It asks for huge pages, which come several times as fast.
+A new file is sparse. A page that can't be allocated when it is touched would kill the process, so
+`take_pages` allocates pages before any use. It asks for huge pages, which are several times faster.
 """
 
 import contextlib
@@ -38,25 +39,27 @@ from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
-LOOK_FOR_DELETED_S = 0.5  # how often a reader looks for files to unmap
+LOOK_FOR_DELETED_S = 0.5  # A reader looks this often for files to unmap.
 _UNMAP_S = 3 * LOOK_FOR_DELETED_S
-_UNMAP_BYTES_PER_S = 12e9  # For a file that could be kept, it pays to wait until a reader is done.
+_UNMAP_BYTES_PER_S = 12e9  # If a file could be reused, it pays to wait for a reader to unmap it.
 _SPARE = "-spare.buffer"
-_PUNCH_HOLE = 0x03  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
+_PUNCH_HOLE = 0x03  # This is FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE.
 _SLICE_BYTES = 4 << 20
-_KEPT_SLICES = 16  # in one call: pages that exist are mapped sooner than the GIL is won back
-_COLLAPSED_SLICES = 8  # in one call, since each call waits for every core of the machine
-_PRIVATE_DROP_BYTES = 256 << 20  # in one call. Each load waits for this, and few pages are mapped.
+# Existing pages are mapped faster than the GIL is regained, so one call maps this many slices.
+_KEPT_SLICES = 16
+_COLLAPSED_SLICES = 8  # One call takes this many, since each call waits for every core.
+# One call drops this much, since each load waits for the drop and few pages are mapped.
+_PRIVATE_DROP_BYTES = 256 << 20
 _HUGE_PAGE_BYTES = 2 << 20
-_MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000  # Linux's values, which the mmap module lacks
-_POPULATE_READ, _POPULATE_WRITE, _COLLAPSE = 22, 23, 25  # the same, for madvise
+_MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000  # These are Linux's values, which the mmap module lacks.
+_POPULATE_READ, _POPULATE_WRITE, _COLLAPSE = 22, 23, 25  # These are Linux's values for madvise.
 _BLANK = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_NORESERVE
-_MOVE_MAPPING = 0x03  # MREMAP_MAYMOVE | MREMAP_FIXED
-_MOVE_PAGES = 0x07  # those, and MREMAP_DONTUNMAP
-_BLOCK_BYTES = 64 << 10  # in which it is copied. No machine has larger pages.
+_MOVE_MAPPING = 0x03  # This is MREMAP_MAYMOVE | MREMAP_FIXED.
+_MOVE_PAGES = 0x07  # This adds MREMAP_DONTUNMAP.
+_BLOCK_BYTES = 64 << 10  # This is the unit of copying. No machine has larger pages.
 _LINUX = [*map(int, re.findall(r"\d+", os.uname().release)[:2])]
 _CAN_MOVE_PAGES, _CAN_POPULATE = _LINUX >= [5, 13], _LINUX >= [5, 14]
-_MOVE_BYTES = 256 << 20  # Each move may become a mapping of its own, and a process has 65,530.
+_MOVE_BYTES = 256 << 20  # Each move may become its own mapping, and a process may have only 65,530.
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long]
@@ -74,16 +77,18 @@ class MappedFile:
         self._status = os.fstat(fd)
         self._size_bytes = self._status.st_size
         self._length_bytes = max(1, self._size_bytes)  # A mapping can't be empty.
-        # A huge page is mapped as one only at an address that is aligned to it.
+        # A huge page is mapped whole only at an aligned address.
         addresses = mmap.mmap(-1, self._length_bytes + _HUGE_PAGE_BYTES, _BLANK)
         lowest = ctypes.addressof(ctypes.c_char.from_buffer(addresses))
         self._address = lowest + -lowest % _HUGE_PAGE_BYTES
-        self._is_taken = bytearray(-(-self._size_bytes // _SLICE_BYTES))  # for each slice
-        self._kept_bytes = 0  # of the spare that it was made out of
-        self._is_copied = bytearray(-(-self._length_bytes // _BLOCK_BYTES))  # for each block
+        # This has a flag for each slice.
+        self._is_taken = bytearray(-(-self._size_bytes // _SLICE_BYTES))
+        self._kept_bytes = 0  # This is the size of the spare that the file reuses.
+        # This has a flag for each block.
+        self._is_copied = bytearray(-(-self._length_bytes // _BLOCK_BYTES))
         self._is_private = bool(sharing & mmap.MAP_PRIVATE)
         self._map(mmap.PROT_READ | (mmap.PROT_WRITE if writable else 0), sharing, fd)
-        # It owns the addresses, so they stay ours for as long as this object exists.
+        # This view owns the addresses, so they stay reserved for as long as this object exists.
         self._addresses = memoryview(addresses)[self._address - lowest :]
         view = self._addresses[: self._size_bytes]
         self.view = view if writable else view.toreadonly()
@@ -92,13 +97,16 @@ class MappedFile:
     def open(cls, path: Path) -> "MappedFile":
         """Maps an existing file for reading."""
         with path.open("rb") as file:
-            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)  # The mapping keeps it.
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)  # The mapping keeps the lock.
             return cls(file.fileno(), writable=False)
 
     @classmethod
     def open_private(cls, path: Path) -> "MappedFile":
-        """It shows the file as that changes, except for pages that are written through it. Those
-        become copies, until `drop_pages`, or the file shrinks."""
+        """Maps a file copy-on-write.
+
+        The mapping shows the file's changes, except in pages that were written through it. Those
+        stay copies until `drop_pages`, or until the file shrinks.
+        """
         with path.open("rb") as file:
             return cls(file.fileno(), writable=True, sharing=mmap.MAP_PRIVATE | _MAP_NORESERVE)
 
@@ -110,9 +118,11 @@ class MappedFile:
         out_of: Path | None = None,
         pages: "MappedFile | None" = None,
     ) -> "MappedFile":
-        """Makes a file, whose pages are still to be taken. The caller deletes the file, also after
-        an error. `out_of` is a spare that is no larger, whose bytes stay, and `pages` may be what
-        `hand_over` gave for it."""
+        """Makes and maps a file, whose pages are not yet allocated.
+
+        The caller deletes the file, even after an error. `out_of` is a spare to reuse, which must
+        be no larger and keeps its bytes. `pages` may be what `hand_over` returned for that spare.
+        """
         flags = os.O_RDWR | os.O_CREAT | os.O_EXCL
         if out_of:
             with contextlib.suppress(FileNotFoundError):  # Someone has deleted it to make room.
@@ -137,7 +147,7 @@ class MappedFile:
         return self._is_taken.find(0, *_slices(start_bytes, stop_bytes)) >= 0
 
     def take_pages(self, start_bytes: int, stop_bytes: int) -> None:
-        """Raises OSError if there is no room. It changes no byte, so threads may overlap."""
+        """Allocates pages, or raises OSError. No byte changes, so threads' ranges may overlap."""
         first, stop = _slices(start_bytes, stop_bytes)
         while (first := self._is_taken.find(0, first, stop)) >= 0:
             kept_stop = min(stop, first + _KEPT_SLICES, self._kept_bytes // _SLICE_BYTES)
@@ -148,7 +158,7 @@ class MappedFile:
             self._is_taken[first : first + count] = [True] * count
 
     def map_pages(self, is_wanted: Callable[[], bool]) -> None:
-        """So that a reader meets no page fault."""
+        """Prefaults the pages, so that a reader meets no page fault."""
         step_bytes = _KEPT_SLICES * _SLICE_BYTES
         for start in range(0, self._size_bytes, step_bytes):
             if is_wanted():
@@ -156,8 +166,10 @@ class MappedFile:
                 _libc.madvise(self._address + start, size_bytes, _POPULATE_READ)
 
     def notice_edit(self, path: Path) -> bool:
-        """Whether its name now leads to another file, or to one of another size. A file that was
-        cut short gets its size back, since reading beyond its end would kill the process."""
+        """Returns whether `path` now leads to another file, or to a file of another size.
+
+        A truncated file gets its size back, since reading beyond its end would kill the process.
+        """
         try:
             status = path.stat()
         except OSError:
@@ -169,7 +181,7 @@ class MappedFile:
         return not is_ours or status.st_size != self._size_bytes
 
     def hand_over(self, path: Path) -> "MappedFile | None":
-        """Moves its pages to a mapping of which there are no views, so that the file may shrink."""
+        """Moves the pages to a new mapping that has no views, so that the file may shrink."""
         with contextlib.suppress(OSError), path.open("r+b") as file:
             heir = MappedFile(file.fileno(), writable=True)
             if heir._move_pages_from(self, file.fileno()):
@@ -177,7 +189,7 @@ class MappedFile:
         return None
 
     def move(self, from_bytes: int, to_bytes: int, size_bytes: int) -> None:
-        """The two places may overlap."""
+        """Moves bytes within the file. The two places may overlap."""
         assert max(from_bytes, to_bytes) + size_bytes <= self._size_bytes
         for start in (from_bytes, to_bytes):
             self.take_pages(start, start + size_bytes)
@@ -188,7 +200,7 @@ class MappedFile:
         _libc.madvise(self._address + start_bytes, stop_bytes - start_bytes, mmap.MADV_REMOVE)
 
     def uncopied(self, places: Iterable[range]) -> list[range]:
-        """The runs of whole blocks, under these bytes, that still show the file."""
+        """Returns the runs of whole blocks, covering these places, that still map the file."""
         runs, first = list[range](), 0
         for place in sorted(filter(None, places), key=lambda it: it.start):
             first, stop = max(first, place.start // _BLOCK_BYTES), -(-place.stop // _BLOCK_BYTES)
@@ -200,8 +212,10 @@ class MappedFile:
         return runs
 
     def copy_in_place(self, run: range) -> None:
-        """One of `uncopied`. Its views keep their bytes from now on, whatever becomes of the file.
-        Other threads may read them meanwhile, but a write that comes just then would be lost."""
+        """Replaces one run of `uncopied` with a private copy, which outlives the file's bytes.
+
+        Other threads may read the run meanwhile, but a concurrent write would be lost.
+        """
         at, size_bytes = self._address + run.start, len(run)
         with replacing_pages(range(at, at + size_bytes), self._protection_without_file) as copy:
             ctypes.memmove(copy, at, size_bytes)
@@ -209,7 +223,7 @@ class MappedFile:
         self._is_copied[first:stop] = b"\1" * (stop - first)
 
     def free_copies(self, but: Iterable[range]) -> None:
-        """After `release`. Only the blocks under these bytes keep their memory."""
+        """Frees the copied blocks after `release`, except those that cover the places in `but`."""
         start = 0
         for place in [*sorted(but, key=lambda it: it.start), None]:
             stop = (
@@ -227,7 +241,7 @@ class MappedFile:
             self._map(self._protection_without_file, _BLANK, -1, run)
 
     def drop_pages(self) -> None:
-        """Each is read from the file again when it is next touched."""
+        """Drops the mapped pages. Each is read from the file again when it is next touched."""
         step_bytes = _PRIVATE_DROP_BYTES if self._is_private else _SLICE_BYTES
         for run in self.uncopied([range(self._size_bytes)]):
             for start in run[::step_bytes]:
@@ -236,7 +250,7 @@ class MappedFile:
 
     @property
     def _protection_without_file(self) -> int:
-        """A private view can still be written, or the program that has it would be killed."""
+        """Returns a protection that keeps a private view writable, or a write would crash."""
         return mmap.PROT_READ | (mmap.PROT_WRITE if self._is_private else 0)
 
     def _map(self, protection: int, flags: int, fd: int, run: range | None = None) -> None:
@@ -245,7 +259,7 @@ class MappedFile:
         map_over(range(at, at + len(run)), protection, flags, fd)
 
     def _move_pages_from(self, other: "MappedFile", fd: int) -> int:
-        """From another mapping of the same file. Returns how many bytes now need no page fault."""
+        """Takes the page tables of another mapping of this file. Returns the bytes moved."""
         if not (_CAN_MOVE_PAGES and os.path.samestat(self._status, other._status)):
             return 0
         end = min(self._size_bytes, other._size_bytes)
@@ -257,7 +271,7 @@ class MappedFile:
         return end
 
     def _take_slices(self, start: int, count: int) -> None:
-        """Only the last loop is needed. Where the kernel grants the rest, that makes it quick."""
+        """Allocates some slices. Only the last loop is essential, and the rest speeds it up."""
         at, size_bytes = self._address + start, min(count * _SLICE_BYTES, self._size_bytes - start)
         step_bytes = size_bytes
         if start < self._kept_bytes:
@@ -290,7 +304,7 @@ def map_over(addresses: range, protection: int, flags: int, fd: int, offset_byte
 
 @contextlib.contextmanager
 def replacing_pages(addresses: range, protection: int) -> Iterator["ctypes.Array[ctypes.c_char]"]:
-    """Gives new memory to fill, which then takes the place of these addresses' in one step."""
+    """Yields new memory to fill, which then atomically replaces these addresses' pages."""
     at, size_bytes = addresses.start, len(addresses)
     new = _libc.mmap(None, size_bytes, mmap.PROT_READ | mmap.PROT_WRITE, _BLANK, -1, 0)
     if new == ctypes.c_void_p(-1).value:
@@ -310,26 +324,30 @@ def _slices(start_bytes: int, stop_bytes: int) -> tuple[int, int]:
 
 
 def pins_file(path: Path) -> Path:
-    """A file to lock. An open descriptor of the mapped one would keep its memory."""
+    """Returns the lock file's path. A descriptor of the mapped file would keep its memory."""
     return path.with_suffix(".pins")
 
 
 @contextlib.contextmanager
 def reading(path: Path) -> Iterator[None]:
-    """Meanwhile the file keeps its memory, also if it is deleted."""
+    """Keeps the file's memory from being freed within the block, even if the file is deleted."""
     with pins_file(path).open("rb") as pins:
         fcntl.flock(pins, fcntl.LOCK_SH | fcntl.LOCK_NB)
         try:
-            pins_file(path).stat()  # If it has gone, the lock may have come too late.
+            pins_file(path).stat()  # If the file has gone, the lock may have come too late.
             yield
         finally:
             fcntl.flock(pins, fcntl.LOCK_UN)  # A forked child may share the descriptor.
 
 
 def set_reserved(path: Path, is_wanted: bool) -> None:
-    """No worker writes a reserved buffer's files or takes their memory. It unlinks them, and makes
-    others. The mark is the size of the pins' file, which outlasts a crash and takes no page."""
-    with contextlib.suppress(FileNotFoundError):  # Without that file it is unlinked too.
+    """Marks a buffer as reserved, or clears the mark.
+
+    No worker writes a reserved buffer's files or frees their memory. It unlinks them, and makes new
+    files. The mark is the size of the pins' file, which survives a crash and takes no page.
+    """
+    # Without a pins' file, the buffer is just unlinked too.
+    with contextlib.suppress(FileNotFoundError):
         os.truncate(pins_file(path), is_wanted)
 
 
@@ -340,9 +358,12 @@ def is_reserved(path: Path) -> bool:
 
 
 def delete_mapped(paths: Iterable[Path], keep_bytes: int = 0) -> None:
-    """Readers get a moment to unmap these files. Then the memory is taken from idle ones, and a
-    file that is still being read stays as a spare. So do the first `keep_bytes` of one that
-    nobody maps any more."""
+    """Deletes mapped files, and frees their memory where that is safe.
+
+    Readers get a moment to unmap the files. Then the memory is taken from idle readers, and a file
+    that is still being read stays as a spare. So do the first `keep_bytes` of a file that nobody
+    maps any more.
+    """
     with contextlib.ExitStack() as stack:
         opened: list[tuple[Path, BinaryIO, BinaryIO]] = []
         for path in paths:
@@ -352,7 +373,7 @@ def delete_mapped(paths: Iterable[Path], keep_bytes: int = 0) -> None:
             try:
                 file: BinaryIO = stack.enter_context(path.open("r+b"))
                 pins: BinaryIO = stack.enter_context(pins_file(path).open("rb"))
-                _rename(path, spare := _as_spare(path))  # To readers, it has now gone.
+                _rename(path, spare := _as_spare(path))  # To readers, the file has now gone.
                 opened.append((spare, file, pins))
             except OSError:
                 _unlink(path)
@@ -378,8 +399,8 @@ def spares_in(folder: Path) -> list[Path]:
 
 
 def choose_spare(folder: Path, size_bytes: int) -> tuple[Path | None, int]:
-    """One that can become a file of this size, and the memory that it has. Those that may not
-    shrink to it go."""
+    """Returns a spare that can become a file of this size, and its allocated bytes. Larger spares
+    that must not shrink are deleted."""
     chosen: tuple[Path | None, int] = None, 0
     delete_mapped(spares_in(folder), keep_bytes=size_bytes)
     for spare in spares_in(folder):
@@ -406,7 +427,7 @@ def _unlink(path: Path) -> None:
 
 
 def _is_locked(file: BinaryIO) -> bool:
-    """If not, it is now the caller's."""
+    """Returns whether another process has locked the file. If not, the caller now has the lock."""
     try:
         fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:

@@ -1,8 +1,8 @@
-"""The patch of a worker that has one buffer: its shared memory, and what has been proved into it.
+"""This module holds the patch of a worker that has one buffer, and the proof that fills it.
 
 A *proof* decodes a version against the buffer without writing the buffer. It keeps the hash and the
-check of each chunk of the result, and lists the changed elements in a patch (`codec/patch.py`).
-There is memory for one patch, so each proof replaces the last. See journal/one-copy.md.
+checksum of each chunk of the result, and lists the changed elements in a patch (`codec/patch.py`).
+There is shared memory for one patch, so each proof replaces the last. See journal/one-copy.md.
 """
 
 import secrets
@@ -31,8 +31,8 @@ _MOST_LEFT_OUT = 1 / 8
 
 
 class Proof:
-    """One attempt's weights, as far as they have been proved. It has the buffer's rows, except for
-    those of the small files, which come last."""
+    """This holds one attempt's weights, as far as they have been proved. Its rows are those of the
+    buffer, without the small files' rows, which come last."""
 
     def __init__(self, buffer: Buffer, attempt: Attempt, path: Path, memory: memoryview) -> None:
         assert buffer.manifest is not None
@@ -41,12 +41,13 @@ class Proof:
         self._writer = PatchWriter(memory, layout)
         self.file = PatchFile(path, self._writer.identity, layout, self.base.hash)
         self.row_count = layout.chunk_count
-        self._hashes = np.zeros((self.row_count, HASH_BYTES), np.uint8)  # zeros until it is proved
+        # A row is zeros until it is proved.
+        self._hashes = np.zeros((self.row_count, HASH_BYTES), np.uint8)
         self._checks = np.zeros((self.row_count, CHECK_BYTES), np.uint8)
-        self._left_out_bytes: list[int] = []  # Threads append to it.
+        self._left_out_bytes: list[int] = []  # Threads append to this list.
         self.has_rotten_base = False
-        self.pins_ended = buffer.pins_ended  # before the proof checked any chunk
-        # The hash of the version that the patch gives, once the buffer has been found to agree.
+        self.pins_ended = buffer.pins_ended  # This is read before the proof checks any chunk.
+        # This is the hash of the version that the patch gives, once that has been verified.
         self.gives: str | None = None
 
     @property
@@ -68,11 +69,11 @@ class Proof:
         return np.concatenate([np.union1d(unproved, self._writer.left_out()), files])
 
     def prove(self, rows: range | Column, links: Sequence[Places], base: Places) -> None:
-        """Proves these rows and shows them to the engine. It blocks, so call it on a thread.
+        """Proves these rows and publishes them to the engine. It blocks, so call it on a thread.
 
-        The right result doesn't show that the base was sound, since a coding may replace elements
-        without reading them. The patch would then lack a change, so the kernel checks the base in
-        the same pass. Only the rows that it could not vouch for are read again.
+        A right result doesn't show that the base was intact, since a coding may replace elements
+        without reading them. The patch would then lack a change, so the native kernel checks the
+        base in the same pass. Only the rows that fail that check are read again.
         """
         proved, contents = self._writer.prove(rows, links, base), self.buffer.contents
         own = slice(rows.start, rows.stop) if isinstance(rows, range) else rows
@@ -88,20 +89,20 @@ class Proof:
             self._left_out_bytes.append(int(self._layout.chunk_sizes_bytes[own][is_left_out].sum()))
 
     def contradicts(self, target: Manifest) -> bool:
-        """Returns whether any chunk was proved to have another hash than this version gives it."""
+        """Returns whether any proved chunk has another hash than the target gives it."""
         wanted = target.hashes.take(self.buffer.contents.chunks[: self.row_count], axis=0)
         return bool(self._hashes[differ(self._hashes, wanted)].any())
 
     def apply(self, rows: slice) -> None:
         """Patches these rows of the buffer, reads them back, and forgets those that are wrong.
 
-        The rows without a record must have been built by now. It blocks, so call it on a thread.
+        The rows that the patch leaves out must be built already. It blocks, so call it on a thread.
         """
         contents, rows = self.buffer.contents, self.own(rows)
         is_proved = self._hashes[rows].any(axis=1, keepdims=True)
         hashes = np.where(is_proved, self._hashes[rows], contents.hashes[rows])
         checks = np.where(is_proved, self._checks[rows], contents.checks[rows])
-        contents.forget(rows)  # First, so that whoever reads without a pin finds its read void.
+        contents.forget(rows)  # Forget first, so that a reader without a pin finds its read void.
         is_right = self._writer.apply(range(rows.start, rows.stop), contents.places(rows), checks)
         contents.note(rows, hashes * is_right[:, None], checks)
 
@@ -111,10 +112,12 @@ class Patches:
         self._folder, self._room, self._announce = folder, room, announce
         self._path = folder / "none.patch"
         self._file: MappedFile | None = None
-        self._layout: Layout | None = None  # that the file was made for
+        self._layout: Layout | None = None  # The file was made for this layout.
         self.proof: Proof | None = None
         self.why_none = "the version was not built from the engine's by deltas"
-        self.why_full = self.why_none  # as of the last swap, since the next proof may have begun
+        # This is the reason for a full load as of the last swap, since the next proof may have
+        # begun.
+        self.why_full = self.why_none
 
     @property
     def size_bytes(self) -> int:
@@ -129,7 +132,7 @@ class Patches:
         self._announce()
 
     async def begin(self, buffer: Buffer, attempt: Attempt) -> Proof | None:
-        """Starts a proof, unless there is no memory for it. No thread may still use the last."""
+        """Starts a proof, if there is memory for it. No thread may still use the last proof."""
         self.drop("its proof was interrupted")
         await self.reserve(buffer.layout.weights)
         if self._file:
@@ -138,7 +141,7 @@ class Patches:
         return self.proof
 
     async def reserve(self, layout: Layout) -> None:
-        """Takes the memory for a patch, or takes it again if a cleaner has deleted its file."""
+        """Allocates the memory for a patch, or does so again if its file has been deleted."""
         file, path = self._file, self._path
         if file and layout == self._layout and path.exists() and not file.notice_edit(path):
             return
@@ -159,7 +162,7 @@ class Patches:
             await in_thread(None, file.release)
 
     def _allocate(self, layout: Layout, size_bytes: int) -> None:
-        """Sets the file on the thread, so that a cancelled caller leaves none without an owner."""
+        """Makes the file, and stores it from the thread so that a cancelled caller leaks none."""
         path, file = self._folder / f"{secrets.token_hex(8)}.patch", None
         try:
             file = MappedFile.create(path, size_bytes)

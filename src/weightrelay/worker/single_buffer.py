@@ -1,10 +1,11 @@
-"""One buffer, for a worker whose engine has its own copy of the weights.
+"""This module manages the only buffer of a worker whose engine has its own copy of the weights.
 
 The buffer takes both roles of `buffers.py` in turn. While it holds one whole version it is the
-active buffer, which a load or a check may pin. For a committed version, and once it has no pins, it
-becomes the standby buffer and is written in place. Until the next swap there is then no active
-buffer, and loads wait. The engine serves on, so `manifest` still names the overwritten version.
-Only a complete patch is applied after the swap, and `Buffer.written` tells loads when that is done.
+active buffer, which a load or a check may pin. Once the next version is committed and the buffer
+has no pins, it becomes the standby buffer and is written in place. Until the next swap there is
+then no active buffer, and loads wait. The engine goes on serving, so `manifest` still names the
+overwritten version. Only a complete patch is applied after the swap, and `Buffer.written` tells
+loads when that is done.
 
 The hosts of a replica overwrite a version together: see `Agreement.may_overwrite`.
 """
@@ -32,7 +33,7 @@ class SingleBuffer(Buffers):
     def __init__(self, folder: Path, settings: Settings, part: Part = WHOLE) -> None:
         super().__init__(folder, settings, part)
         self.patches = Patches(folder, self._room, self.changes.announce)
-        self.may_overwrite: Callable[[], object] = lambda: True  # as far as the replica goes
+        self.may_overwrite: Callable[[], object] = lambda: True  # This gives the replica's consent.
         # Sparse deltas are proved before the buffer is written, so it stays whole if they are slow.
         self.is_head_sparse: Callable[[], bool] = lambda: True
         self._overwritten: tuple[Manifest, Selection] | None = None
@@ -48,7 +49,7 @@ class SingleBuffer(Buffers):
 
     @property
     def standby_pins(self) -> set[Pin]:
-        """The pins that the next version has to wait for."""
+        """Returns the pins that the next version has to wait for."""
         return self.active.pins if self.active else set()
 
     @property
@@ -63,14 +64,14 @@ class SingleBuffer(Buffers):
         """Does nothing, since there are no readers to keep the engine's version for."""
 
     async def drain_standby(self) -> None:
-        await asyncio.sleep(0)  # A loader that the last swap has woken pins that version first.
+        await asyncio.sleep(0)  # Let a loader that the last swap has woken pin that version first.
         await self.changes.until(lambda: not self.standby_pins)
 
     async def until_overwritable(self) -> None:
-        """Tells the replica that this host is ready, and waits for the others and for any load.
+        """Tells the replica that this host is ready, and waits for the other hosts and any load.
 
-        A load that has ended since the search for rot began may have read damage that the search
-        missed. The buffer is then searched again, because the write would hide that damage.
+        A load that has ended since the search for corruption began may have read damage that the
+        search missed. The buffer is then searched again, because the write would hide that damage.
         """
         self.is_ready_to_overwrite = True
         self.changes.announce()
@@ -91,11 +92,11 @@ class SingleBuffer(Buffers):
     async def make_writable(self, whole: Layout) -> None:
         layout = (await self.select(whole)).layout
         if (old := self.active or self._standby) and old.layout.weights != layout.weights:
-            # The version that it holds must not be given up for one that won't fit.
+            # The current version must not be given up for a version that won't fit.
             held_bytes = footprint_bytes(old.layout) + self.patches.size_bytes
             await self._room.wait_for(layout, held_bytes, has_version=self.manifest is not None)
         if self.active:
-            if self.look_for_rot and not self.is_ready_to_overwrite:  # A ready host has looked.
+            if self.look_for_rot and not self.is_ready_to_overwrite:  # A ready host has searched.
                 await self.look_for_rot(self.active)
             await self.until_overwritable()
             assert self.active.manifest is not None
@@ -112,7 +113,7 @@ class SingleBuffer(Buffers):
                     await in_thread(None, old.move_to_new_files, partial(setattr, self, "_standby"))
 
     async def _make_second(self, selection: Selection) -> None:
-        """Does nothing, since there is none."""
+        """Does nothing, since there is no second buffer."""
 
     def swap(self) -> None:
         self._overwritten = None
@@ -125,7 +126,7 @@ class SingleBuffer(Buffers):
         return super()._served()
 
     def report_overwritten_rot(self) -> None:
-        """The version that is being overwritten had rotted, so the engine may have the damage."""
+        """Reports that the overwritten version was corrupt, so the engine's copy may be too."""
         self.rot_count += 1
         self.report_rot_elsewhere()
         self.changes.announce()

@@ -1,1 +1,1 @@
-"""Builds each version in the standby buffer, swaps to it, and keeps it sound."""
+"""This package builds each version in the standby buffer, swaps to it, and scrubs it."""

@@ -1,10 +1,10 @@
-"""Builds the head in the standby buffer and swaps to it.
+"""This module builds the head in the standby buffer, and swaps to it.
 
-Most of that is done before the commit. A pending version's pieces are decoded as they come, and
-each chunk's hash is noted. That is only a guess at the next version: the swap waits for a manifest
-that the log names, and whatever doesn't match its hashes is built again. Last of all every byte is
-read once more, since memory may have changed under the hashes that were noted. The replica says
-which version to build, and when to swap to it.
+Most of the work is done before the commit. A pending version's pieces are decoded as they come
+(*pre-applied*), and each chunk's hash is recorded. That work is speculative: the swap waits for a
+manifest that the log names, and any chunk that doesn't match the manifest is built again. Last of
+all every byte is read once more, since memory may have changed after it was hashed. The replica
+says which version to build, and when to swap to it.
 """
 
 import asyncio
@@ -42,10 +42,13 @@ from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.replica import Replica
 from weightrelay.worker.swarm.supply import Swarm
 
-_SAVE_S = 1.0  # for which a swap waits for the disk
-_MOST_PASSES = 3  # over every byte, in a row. Memory that fails them all is reported as trouble.
-_QUEUE_LASTS_S = 15.0  # after a long wait for pieces: enough for a drain and a build
-_DENSE_SHARE = 0.04  # of the weights: more than two usual deltas, and 5 s of the brief's link
+_SAVE_S = 1.0  # A swap waits at most this long for the disk.
+_MOST_PASSES = 3  # After this many failed verifications in a row, the memory is reported as faulty.
+# After a long wait for pieces, the link counts as backlogged for this long, which is enough for a
+# drain and a build.
+_QUEUE_LASTS_S = 15.0
+# Deltas of this share of the weights are more than two usual deltas, and take 5 s on the link.
+_DENSE_SHARE = 0.04
 
 
 class Builder:
@@ -86,12 +89,12 @@ class Builder:
 
     async def work_once(self) -> None:
         await self._hash_leftover()
-        self._buffers.unstage()  # The last turn was given up, or has failed.
+        self._buffers.unstage()  # The last build was abandoned, or has failed.
         has_checkpoint = self._buffers.checkpoint is not None
         ahead = self._bootstrap.read_ahead if has_checkpoint else self._pre_applier.follow_pending
         awaited = await first_of(ahead(), self._until_buildable())
         was_pinned = bool(self._buffers.standby_pins)
-        # This comes first, as the head may move on meanwhile.
+        # Drain before choosing a target, since the head may move on meanwhile.
         await self._pre_applier.foresee_until(self._buffers.drain_standby())
         if was_pinned:
             self._watcher.timeline.mark(self._watcher.version, "drain")
@@ -106,7 +109,7 @@ class Builder:
         except (WeightRelayError, OSError, MemoryError) as error:
             self.trouble = str(error)
             self._replica.note_failure()
-            if isinstance(error, Corrupt):  # What was cached is signed, and may still be the cause.
+            if isinstance(error, Corrupt):  # A cached piece is signed, but may still be the cause.
                 self._swarm.clear_cache()
             raise
 
@@ -117,7 +120,7 @@ class Builder:
         return bool(active and is_current and self._swarm.pending.has_delta_from(active.attempt))
 
     def delay(self) -> str | None:
-        """What keeps the buffers from the head."""
+        """Returns why the worker is not yet at the head, or None if it is."""
         if self._watcher.version <= self._buffers.version:
             return None
         trouble = f" ({self.trouble})" if self.trouble else ""
@@ -135,31 +138,34 @@ class Builder:
         return self._swarm.ended_chain.due(self._watcher.state)
 
     async def _hash_leftover(self) -> None:
-        """This needs no manifest, so it goes on while the head is first read."""
+        """Hashes the last process's buffer. That needs no manifest, so it overlaps the first read
+        of the head."""
         buffer, self._unhashed, began_s = self._unhashed, None, now_s()
         if buffer:
             await self._passes.find_out(buffer, np.arange(buffer.layout.chunk_count))
             logger.info("hashed the buffer that the last worker left, in %.2f s", now_s() - began_s)
 
     async def _look_for_rot(self, buffer: Buffer, rows: Column | None = None) -> None:
-        """Checks these rows, or all, and condemns the buffer if any has rotted. Once they are
-        overwritten, nothing could tell that an engine had loaded them damaged."""
+        """Checks these rows, or all, and condemns the buffer if any is corrupt. Once the rows are
+        overwritten, nothing could show that an engine had loaded them damaged."""
         rows = np.arange(buffer.layout.chunk_count) if rows is None else rows
         pins_ended = buffer.pins_ended
         await self.scrubber.check(buffer, await self._passes.find_changed(buffer, rows))
         buffer.pins_checked = pins_ended
 
-    # Before the commit.
+    # These methods run before the build.
 
     async def _until_buildable(self) -> LogState | None:
-        """The manifest is the last item to be announced, so pre-applying goes on until it has
-        arrived. Returns the state whose head it describes."""
+        """Waits until a build is due, and returns the log state whose manifest has arrived, if any.
+
+        The manifest is the last item to be announced, so pre-applying goes on until it arrives.
+        """
         await self._watcher.changes.until(self._replica.is_build_due)
         state = self._due_state
         assert state.head
-        self._saves.start(None, self._high_water.save)  # So that the swap seldom waits for it.
+        self._saves.start(None, self._high_water.save)  # Save early, so the swap seldom waits.
         entry = self._replica.choose(state.head)  # The other hosts begin at once.
-        if entry is None or self._buffers.standby_pins:  # Their time to drain starts now.
+        if entry is None or self._buffers.standby_pins:  # The pins' time to drain starts now.
             return None
         held = self._buffers.manifest
         if self._due_before(state) or choose_keyframe(state, held.entry if held else None):
@@ -169,10 +175,10 @@ class Builder:
             self._until_earlier_is_due(state, entry),
             self._fail_on_restore(state),
         )
-        await self._passes.until_none_is_applied()  # A change of hands leaves threads idle.
+        await self._passes.until_none_is_applied()  # A handover in mid-piece would idle threads.
         return state
 
-    # After it.
+    # These methods build a committed version.
 
     async def _activate(self, awaited: LogState | None) -> None:
         began_s, held, gathered = now_s(), self._buffers.manifest, None
@@ -239,7 +245,7 @@ class Builder:
         """Does nothing, since a second buffer is written before its swap."""
 
     async def _fail_on_restore(self, before: LogState | None) -> None:
-        """A restore may drop the version that is being built, whose pieces then never come."""
+        """Raises when the log is restored, which may drop the version that is being built."""
         watcher = self._watcher
         await watcher.changes.until(
             lambda: before and watcher.state and watcher.state.epoch != before.epoch
@@ -247,8 +253,11 @@ class Builder:
         raise Unavailable("the log has been restored")
 
     async def _choose_target(self, state: LogState, awaited: LogState | None) -> Entry:
-        """When deltas queue for the link, the next is committed before this one's manifest arrives.
-        A worker that moved on to it would leave a version that it has received unserved."""
+        """Chooses the version to build, which is the head unless the head is far from arriving.
+
+        When deltas queue for the link, the next version is committed before this version's manifest
+        arrives. A worker that moved on would leave unserved a version that it has received.
+        """
         assert state.head is not None
         if (earlier := self._due_before(state)) and not await self._has_arrived(state.head):
             return earlier
@@ -263,8 +272,10 @@ class Builder:
         return state.head
 
     def _due_before(self, state: LogState) -> Entry | None:
-        """The next version, if it could be served, and would be late if it waited for the dense or
-        slow deltas after it. A swap may cost a drain, so this is only while the link has a queue.
+        """Returns the next version if it should be served now, without waiting for the head.
+
+        That is so if it is fresh enough, and the dense or slow deltas after it would make it late.
+        A swap may cost a drain, so this happens only while the link is backlogged.
         """
         has_queue = now_s() - self._swarm.stalls.late_at_s <= _QUEUE_LASTS_S
         if not (self._replica.is_first and self._buffers.manifest and has_queue):
@@ -282,7 +293,10 @@ class Builder:
         return None
 
     async def _until_earlier_is_due(self, state: LogState, entry: Entry) -> None:
-        """Whether the link has a queue may show only once this worker has waited for the head."""
+        """Returns when the build should switch to an earlier version.
+
+        A backlog on the link may show only after this worker has begun to wait for the head.
+        """
         assert state.head is not None
         if not self._replica.is_first:
             await self._replica.until_recalled(entry)
@@ -302,15 +316,19 @@ class Builder:
         await map_bounded(spans, build, width=min(len(spans), self._passes.width))
 
     async def _save_mark(self) -> None:
-        """No promise rests on a worker's disk, so one that hangs counts as one that has failed."""
+        """Saves the log's high-water mark, but doesn't wait long for a hung disk. No guarantee
+        depends on a worker's disk."""
         saving = self._saves.start(None, self._high_water.save)
         await asyncio.wait([saving], timeout=_SAVE_S)
         if not saving.done():
             logger.warning("swapping without saving the log's state: the disk does not answer")
 
     async def _stage_and_agree(self, standby: Buffer, route: Route, target: Manifest) -> bool:
-        """Whether to swap now. If not, the replica has given this version up for another.
-        After any wait for the other hosts, every byte is read again."""
+        """Verifies and stages the version, and returns whether the replica agrees to swap now.
+
+        False means that the replica has abandoned this version for another. After any wait for the
+        other hosts, every byte is read again.
+        """
         buffers, replica = self._buffers, self._replica
         while True:
             buffers.stage(target, await self._verify(standby, route, target))
@@ -324,8 +342,11 @@ class Builder:
                 return False
 
     async def _verify(self, standby: Buffer, route: Route, target: Manifest) -> float:
-        """Returns when a pass began that only read, and found all of the buffer to be the target.
-        `named_manifest` has matched the target's hashes with the log's."""
+        """Reads every byte and rebuilds wrong chunks, until one pass finds nothing wrong.
+
+        Returns when that pass began. `named_manifest` has matched the target's hashes with the
+        log's.
+        """
         for _ in range(_MOST_PASSES):
             began_s = now_s()
             if not len(wrong := await self._find_wrong(standby, target)):
@@ -355,7 +376,7 @@ class Builder:
             contents.note(rows, target.hashes[chunks], made.checks)
         if len(made.repaired):
             self._note_repairs(len(made.repaired))
-        # Their base may have rotted, and rollouts are reading it.
+        # The repaired chunks' bases may be corrupt, and rollouts are reading those.
         if len(made.repaired) and active:
             bases = active.contents.rows_for(contents)[rows]
             await self.scrubber.check(active, bases[bases >= 0])
@@ -369,7 +390,8 @@ class Builder:
         start = choose_keyframe(state, held.entry if held else None) or held
         assert start is not None
         selection = self._buffers.selection
-        # When layers are added or removed, others move between parts. No delta can supply those.
+        # When layers are added or removed, other layers move between parts. No delta can supply
+        # those.
         if not (held and selection(target).takes_over_from_others(selection(held))):
             # A restore may go on from a version other than the one held here.
             with contextlib.suppress(WrongBase):

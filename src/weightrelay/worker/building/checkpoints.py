@@ -1,12 +1,13 @@
-"""Weights on this host that a worker with no version may start from: the older of its two old
-buffers, and the checkpoint that `--from` names.
+"""This module reads weights on this host that a worker with no version may start from.
 
-Their tensors are copied to the places that the version's layout gives them, and hashed there. Which
-tensor goes where is only a guess, since `storage/matching.py` goes by the hashes alone. So a wrong
-checkpoint, or one that changes meanwhile, costs only time. See journal/start-from-a-checkpoint.md.
+Those are the older of its two old buffers, and the checkpoint that `--from` names. Their tensors
+are copied to the places that the version's layout gives them, and hashed there. Which tensor goes
+where is only a guess, which is safe because `storage/matching.py` trusts only the hashes. So a
+wrong checkpoint, or one that changes meanwhile, costs only time. See
+journal/start-from-a-checkpoint.md.
 
-So does one on a mount that hangs. A read that has been given up may yet return, so none goes
-straight into the buffer.
+A checkpoint on a hung mount also costs only time. An abandoned read may still complete later, so no
+read goes straight into the buffer.
 """
 
 import asyncio
@@ -33,12 +34,12 @@ from weightrelay.worker.building.passes import Passes
 
 T = TypeVar("T")
 
-_SILENCE_S = 20.0  # for opening the checkpoint, or for one read
+_SILENCE_S = 20.0  # This is the timeout for opening the checkpoint, and for each read.
 _READ_BYTES = 8 << 20
 
 
 class _Mount:
-    """Makes each call on a thread that neither its caller nor the process need wait for."""
+    """This class makes each call on a daemon thread, so that a hung mount blocks nobody."""
 
     def __init__(self) -> None:
         self._is_given_up = False
@@ -67,8 +68,11 @@ class _Mount:
 
 
 async def read_checkpoint(path: Path, passes: Passes, standby: Buffer, rows: Column) -> bool:
-    """Overwrites those of these rows that it has something for. Nothing else may be writing them.
-    Returns False, after a warning, if it can't be read."""
+    """Overwrites those of these rows that the checkpoint may have, and hashes them.
+
+    Nothing else may be writing the rows. If the checkpoint can't be read, this warns and returns
+    False.
+    """
     began_s, mount = now_s(), _Mount()
 
     async def read() -> None:
@@ -89,10 +93,10 @@ async def read_checkpoint(path: Path, passes: Passes, standby: Buffer, rows: Col
 
 
 def guess_chunks(layout: Layout, saved: Layout) -> Column:
-    """For each chunk of `layout`, the one of `saved` that may have the same bytes, or -1.
+    """Returns, for each chunk of `layout`, the chunk of `saved` that may be the same, or -1.
 
     A tensor may have been saved without the first word of its name, as a base model is, or only
-    under the name of one that it is tied to. It may also have got more rows since.
+    under the name of a tensor that it is tied to. It may also have gained rows since.
     """
     counts = Counter((it.dtype.name, it.shape) for it in saved.tensors)
     alike = {(it.dtype.name, it.shape): number for number, it in enumerate(saved.tensors)}

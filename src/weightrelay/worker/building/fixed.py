@@ -1,6 +1,6 @@
-"""Builds the one version of `worker --version`, and again whenever its buffer is damaged.
+"""This module builds the one version of `worker --version`, and rebuilds it after damage.
 
-It reads through the relays as `export` does. So it has no peers, and no relay knows it as a worker.
+Such a worker reads through the relays as `export` does. So it has no peers, and no relay lists it.
 """
 
 import numpy as np
@@ -57,8 +57,10 @@ class FixedBuilder:
         logger.info("serving only version %d, after %.2f s", self.version, now_s() - began_s)
 
     async def _find(self) -> tuple[Manifest, Route]:
-        """Deleted files are made again from memory, even once the version has been let go. If
-        that fails for rot, the scrubber finds it.
+        """Returns the version's manifest and a route to it.
+
+        Deleted files are rebuilt from memory, even after the stores have deleted the version. If
+        that fails because the memory is corrupt, the scrubber finds the corruption.
         """
         if (held := self._buffers.manifest) and not self._buffers.is_rotten:
             return held, Route(held, ())
@@ -89,7 +91,8 @@ class FixedBuilder:
         buffers.swap()
 
     async def _look_on_host(self, standby: Buffer, target: Manifest) -> None:
-        """A chunk that has the hash of any version on the route needs only the deltas since."""
+        """Hashes any leftover buffer and reads any checkpoint. A chunk that matches a version on
+        the route needs only the deltas since."""
         contents = standby.contents
         if standby is self._leftover:
             await self._passes.find_out(standby, np.arange(standby.layout.chunk_count))

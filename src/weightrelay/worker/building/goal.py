@@ -1,8 +1,8 @@
-"""The version that a bootstrap is gathering.
+"""This module chooses the *goal*, the version that a bootstrap is gathering.
 
 A bootstrap follows the head, since peers offer only the version that they hold. But a new head may
-need minutes on the link, and the version before it is due meanwhile. So the goal moves on only to a
-version that has arrived in the region, or once it could no longer be served.
+take minutes on the link, and the version before it is due meanwhile. So the goal advances only to a
+version that has arrived in the region, or once the old goal could no longer be served.
 
 A goal is always a head that this process has read, or a later version. So it is never older than
 what the worker served before a restart.
@@ -33,7 +33,7 @@ class Goal:
 
     @property
     def state(self) -> LogState:
-        """The log as it was when the goal was its head. The first use sets a goal."""
+        """Returns the log state whose head is the goal. The first use sets a goal."""
         assert self._watcher.state is not None
         due = self._swarm.ended_chain.due(self._watcher.state)
         if self._state and (self._state is due or self._may_stay(self._state, due)):
@@ -63,14 +63,15 @@ class Goal:
         self._state, self._swarm.ended_chain.gathering = state, state.version
 
     def _may_stay(self, goal: LogState, due: LogState) -> bool:
-        """A replica's later host has a use only for the version that its first host serves."""
+        """Returns whether the goal is still fresh, kept and useful. A replica's other hosts can use
+        only the version that their first host serves."""
         is_fresh = self._watcher.version - MAX_BEHIND <= goal.version < due.version
         is_kept = goal.epoch == due.epoch and goal.floor >= due.floor
         is_of_use = self._replica.is_first or self._replica.agreement.is_served(goal.head)
         return is_fresh and is_kept and is_of_use
 
     def _is_next(self, later: LogState) -> bool:
-        """Whether deltas lead to it from the goal. `EndedChain` decides about a keyframe."""
+        """Returns whether deltas lead from the goal to `later`. `EndedChain` handles keyframes."""
         return later.epoch == self.state.epoch and later.floor <= self.version < later.version
 
     async def _is_at_hand(self, later: LogState) -> bool:
@@ -84,7 +85,7 @@ class Goal:
 
 
 async def has_arrived(swarm: Swarm, buffers: Buffers, entry: Entry) -> bool:
-    """Whether all of a version's pieces that this worker needs are within its reach."""
+    """Returns whether all of a version's pieces that this worker needs are within its reach."""
     if not swarm.is_within_reach(entry.attempt):
         return False
     step = Step(await named_manifest(swarm, entry))

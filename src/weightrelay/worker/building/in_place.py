@@ -1,13 +1,18 @@
-"""Builds each version in a worker's only buffer. See journal/one-copy.md.
+"""This module builds each version in a worker's only buffer. See journal/one-copy.md.
 
-Before the commit, a pending delta is proved into a patch, and the buffer is only read. After the
-commit the proof is completed and compared with the manifest. Once the replica agrees and no load
-pins the buffer, the chunks that the patch lacks are decoded in place. The swap then gives the
-engine the patch, while one last pass applies it to the buffer and reads every byte back. A load
-that needs the buffer waits for that pass, and any load is void if the pass finds rot.
+To *prove* a delta is to decode it against the buffer without writing the buffer, keeping only the
+result's hashes and a patch of the changed elements (`worker/patches.py`). The steps are:
 
-Whatever has no patch is built in place as it would be in a second buffer. Each chunk's hash says
-which version that chunk holds, so a build that is interrupted can go on to any later version.
+1. Before the commit, the pending delta is proved as its pieces arrive.
+2. After the commit, the proof is completed and compared with the manifest.
+3. Once the replica agrees and no load pins the buffer, the chunks that the patch leaves out are
+   decoded in place.
+4. The swap gives the engine the patch, while a last pass applies the patch to the buffer and reads
+   every byte back. A load that needs the buffer waits for that pass, and any load is void if the
+   pass finds corruption.
+
+A version with no patch is built in place as it would be in a second buffer. Each chunk's hash says
+which version that chunk holds, so an interrupted build can go on to any later version.
 """
 
 import asyncio
@@ -40,14 +45,15 @@ from weightrelay.worker.room import PATCH_SHARE
 from weightrelay.worker.single_buffer import SingleBuffer
 from weightrelay.worker.swarm.supply import Swarm
 
-# Two usual deltas are sparse: this share of the weights, and the framing of a tiny model.
+# Deltas are sparse up to this share of the weights, which is two usual deltas, plus this much for a
+# tiny model's framing.
 _SPARSE_SHARE, _SPARSE_BYTES = 0.025, 1 << 20
 _TOO_DENSE = f"too many weights changed for a patch of {PATCH_SHARE:.0%} of their size"
 _ROTTEN = "a chunk was found damaged in memory"
 
 
 class _Prover(PreApplier):
-    """Proves the pieces of a pending delta as they come."""
+    """This class proves the pieces of a pending delta as they come."""
 
     def __init__(self, swarm: Swarm, buffer: SingleBuffer, passes: Passes) -> None:
         super().__init__(swarm, buffer, passes)
@@ -57,7 +63,7 @@ class _Prover(PreApplier):
     async def _follow_deltas(self) -> None:
         if not (active := self._single.active):
             return
-        # The engine may have yet to take the patch that led to this version.
+        # The engine may not yet have taken the patch that led to this version.
         await self._single.changes.until(lambda: not (self._proof and self._proof.gives))
         await self._patches.reserve(active.layout.weights)
         if self._patches.size_bytes:
@@ -68,7 +74,8 @@ class _Prover(PreApplier):
         return self._patches.proof
 
     def _wants_more(self) -> bool:
-        """Pieces that are not proved stay in the cache, for the build in place."""
+        """Stops at a proof that is too dense. Unproved pieces stay cached for the build in
+        place."""
         return not (self._proof and self._proof.is_too_dense)
 
     async def _apply(self, piece: Piece, base: Buffer | None, standby: Buffer) -> None:
@@ -97,8 +104,8 @@ class InPlaceBuilder(Builder):
         super().__init__(settings, swarm, watcher, high_water, buffer, replica)
         self._single, self._patches = buffer, buffer.patches
         self._pre_applier = _Prover(swarm, buffer, self._passes)
-        self._to_apply: Proof | None = None  # It agrees with the version that is being built.
-        self._begun_version = 0  # the last that it has begun to write
+        self._to_apply: Proof | None = None  # This proof matches the version that is being built.
+        self._begun_version = 0  # This is the last version that the builder has begun to write.
         buffer.may_overwrite = replica.may_overwrite
         buffer.is_head_sparse = self._is_head_sparse
 
@@ -106,12 +113,12 @@ class InPlaceBuilder(Builder):
         single = self._single
         self._to_apply, single.is_ready_to_overwrite = None, False
         if single.manifest and not single.active and self._watcher.version <= single.version:
-            single.damaged = True  # A restore has dropped the version that it was overwritten for.
+            single.damaged = True  # A restore has dropped the version that was being written.
         await super().work_once()
 
     async def _until_buildable(self) -> LogState | None:
-        """Waits for any load too. Once a version is named, the replica's other hosts would prove it
-        over the patch that their engines are about to take."""
+        """Waits for any load to end too. Once a version is named, the replica's other hosts would
+        overwrite, with its proof, the patch that their engines are about to take."""
         buffers, is_due = self._buffers, self._replica.is_build_due
         await self._watcher.changes.until(is_due)
         while buffers.standby_pins:
@@ -128,7 +135,7 @@ class InPlaceBuilder(Builder):
         return later_bytes <= _SPARSE_BYTES + _SPARSE_SHARE * held.layout.size_bytes
 
     def _due_before(self, state: LogState) -> Entry | None:
-        """No delta leads back from the chunks that a later version has already overwritten."""
+        """Rules out a version older than one that has been partly written. No delta leads back."""
         earlier = super()._due_before(state)
         return earlier if earlier and earlier.version >= self._begun_version else None
 
@@ -136,7 +143,7 @@ class InPlaceBuilder(Builder):
         if active := self._single.active:
             proof = await self._prove(active, route, target)
             await self._look_for_rot(active, proof.without_record() if proof else None)
-            if proof:  # It has checked the other rows, so the search began with it.
+            if proof:  # The proof checked the other rows, so the search began with the proof.
                 active.pins_checked = proof.pins_ended
             if not await first_of(self._until_agreed(), self._replica.until_given_up(target.entry)):
                 return None
@@ -151,7 +158,7 @@ class InPlaceBuilder(Builder):
         return True
 
     async def _prove(self, active: Buffer, route: Route, target: Manifest) -> Proof | None:
-        """Proves whatever has not been proved ahead, unless that is too dense."""
+        """Completes the proof and returns it, or returns None if the version can have no patch."""
         patches, base = self._patches, active.manifest
         assert base is not None
         if self._single.damaged:
@@ -238,15 +245,15 @@ class InPlaceBuilder(Builder):
 
     def _note_repairs(self, count: int) -> None:
         super()._note_repairs(count)
-        if self._to_apply:  # The base was whole, so these chunks have rotted since their check.
+        if self._to_apply:  # The base was verified, so these chunks were corrupted afterwards.
             self._single.report_overwritten_rot()
 
     def _current_proof(self, standby: Buffer) -> Proof | None:
-        """A buffer whose files were deleted has been replaced, and its patch too."""
+        """Returns the proof to apply, unless deleted files have led to a new buffer and patch."""
         proof = self._to_apply
         return proof if proof and proof is self._patches.proof and proof.buffer is standby else None
 
 
 def _runs_with(runs: Sequence[range], chunks: Column) -> list[range]:
-    """Returns those of the runs, which are in order and cover the model, that have these chunks."""
+    """Returns the runs that contain these chunks. The runs are in order and cover the model."""
     return [runs[number] for number in np.unique(numbers_of(runs, chunks)).tolist()]

@@ -1,7 +1,7 @@
-"""The builder's passes over memory, shared out among its threads.
+"""This module makes the builder's passes over memory, and divides each among its threads.
 
-Each share is one native call, so Python's work doesn't grow with the number of chunks or tensors.
-See journal/worker-passes.md.
+Each thread's *share* is one native call, so Python's work doesn't grow with the number of chunks or
+tensors. See journal/worker-passes.md.
 """
 
 import contextlib
@@ -28,26 +28,26 @@ from weightrelay.worker.buffer import Buffer
 if TYPE_CHECKING:
     from weightrelay.worker.patches import Proof
 
-_FETCHES = 7  # that go on while every thread is busy
-_SHARE_BYTES = 128 << 20  # of a whole pass. A cancellation waits for the shares that have begun.
-_DECODED_SHARE_BYTES = 64 << 20  # so that a few pieces are work for every thread
-_FORESEEN_SHARE_BYTES = 32 << 20  # The build waits for those that have begun.
-_SHARES_PER_THREAD = 4  # so that they end together, though one may be held up
+_FETCHES = 7  # This many fetches go on while every thread is busy.
+_SHARE_BYTES = 128 << 20  # This is for whole passes. A cancellation waits for running shares.
+_DECODED_SHARE_BYTES = 64 << 20  # This lets a few pieces occupy every thread.
+_FORESEEN_SHARE_BYTES = 32 << 20  # This is small because the build waits for running shares.
+_SHARES_PER_THREAD = 4  # This lets the threads finish together, even if one is delayed.
 
 
 class Passes:
     def __init__(self, threads: int) -> None:
         self.pool = ThreadPoolExecutor(threads)
-        self.width = threads + _FETCHES  # pieces or spans to work on at once
+        self.width = threads + _FETCHES  # This many pieces or spans are worked on at once.
         self.threads = threads
-        self._applying = 0  # pieces
+        self._applying = 0  # This counts the pieces in progress.
         self._ends = Notifier()
         self._applied_bytes = Recent[Attempt, int](2)  # A failed attempt may still be pending too.
-        self.foreseen: dict[PieceName, Digests] = {}  # of the part's chunks in each piece
+        self.foreseen: dict[PieceName, Digests] = {}  # These cover the part's chunks in each piece.
 
     async def apply(self, piece: Piece, base: Buffer | None, standby: Buffer) -> None:
-        """Decodes the part's chunks of a piece, stores them, and notes their digests. The base has
-        the same layout."""
+        """Decodes the part's chunks of a piece into `standby`, and records their digests. The base
+        must have the same layout."""
         contents, rows = standby.contents, _rows_of(piece, standby)
 
         foreseen, first = self.foreseen.pop(piece.name, None), rows.start
@@ -68,7 +68,7 @@ class Passes:
                 await self._over_piece(piece, standby, rows, decode)
 
     async def foresee(self, piece: Piece, base: Buffer) -> None:
-        """Hashes what a piece will give, and writes nothing. `apply` then takes half as long."""
+        """Hashes what a piece will decode to, without writing. `apply` then takes half as long."""
         contents, rows = base.contents, _rows_of(piece, base)
         count, first = rows.stop - rows.start, rows.start
         found = Digests(*(np.zeros((count, size), np.uint8) for size in (HASH_BYTES, CHECK_BYTES)))
@@ -116,8 +116,8 @@ class Passes:
         await self._ends.until(lambda: not self._applying)
 
     async def find_wrong(self, standby: Buffer, target: Manifest) -> Column:
-        """Reads every byte. Gives the rows that were not hashed as the target's, or have changed
-        since."""
+        """Reads every byte, and returns the rows that don't have the target's hash, or have changed
+        since they were hashed."""
         contents, wrong = standby.contents, [np.arange(0)]
 
         def check(rows: slice) -> None:
@@ -151,7 +151,7 @@ class Passes:
         await self.over_rows(standby, standby.contents.unknown(rows), standby.contents.find_out)
 
     async def over_rows(self, buffer: Buffer, rows: Column, work: Callable[[Column], None]) -> None:
-        """Shares out these rows, which are in order, once they have their pages."""
+        """Runs `work` on these sorted rows in parallel, after allocating their pages."""
 
         def within(share: slice) -> Column:
             return rows[slice(*rows.searchsorted((share.start, share.stop)))]
@@ -164,8 +164,11 @@ class Passes:
             await self._over([it for it in self._shares_of(buffer) if len(within(it))], work_on)
 
     def _share_count(self, piece: Piece, standby: Buffer, rows: slice) -> int:
-        """Each share needs the GIL, which is scarce while pieces arrive. So only a version's last
-        pieces are cut finely, for the threads to end together. Snapshot pieces have no last."""
+        """Returns how many shares to cut a piece into.
+
+        Each share needs the GIL, which is contended while pieces arrive. So only a version's last
+        pieces are cut finely, to let the threads finish together. Snapshot pieces are never cut.
+        """
         if piece.name.compacted:
             return 1
         size_bytes = standby.layout.span_bytes(range(rows.start, rows.stop))
@@ -180,7 +183,7 @@ class Passes:
         return buffer.contents.share_out(buffer.contents.all_rows, count)
 
     async def _over(self, shares: list[slice], work: Callable[[slice], None]) -> None:
-        # With a share queued for each thread, none waits for the loop.
+        # With a share queued for each thread, no thread waits for the event loop.
         width = min(len(shares), 2 * self.threads)
         await map_bounded(shares, partial(in_thread, self.pool, work), width=width)
 

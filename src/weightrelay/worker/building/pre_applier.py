@@ -1,7 +1,7 @@
-"""Takes one version's pieces into the standby buffer as they come, committed or not.
+"""This module applies a version's pieces to the standby buffer as they come, committed or not.
 
-While pins keep that buffer from being written, the pieces are decoded and hashed all the same,
-so that only the decoding is left to do again. See journal/pinned-standby.md.
+While pins keep that buffer from being written, the pieces are *foreseen*: they are decoded and
+hashed without a write, so that only the decoding has to be repeated. See journal/pinned-standby.md.
 """
 
 import asyncio
@@ -28,8 +28,8 @@ class PreApplier:
         self._swarm, self._buffers, self._passes = swarm, buffers, passes
 
     async def follow_pending(self) -> None:
-        """Until it is cancelled. A pending version may come to nothing, so it revokes no pin, and
-        its failure is no trouble."""
+        """Applies pending versions until it is cancelled. A pending version may never commit, so
+        this revokes no pin and reports no failure."""
         with contextlib.suppress(NoSpace, BadConfig):
             if self._buffers.manifest is None:
                 await self._follow_first_version()
@@ -38,8 +38,8 @@ class PreApplier:
         await asyncio.Event().wait()
 
     async def finish(self, route: Route, standby: Buffer) -> None:
-        """One delta is taken piece by piece, as its pending version was. By spans, few pieces would
-        be on their way at once."""
+        """Applies the rest of a single delta piece by piece, as while it was pending. Building it
+        by spans would keep too few pieces in flight."""
         active, base = self._buffers.active, self._buffers.manifest
         if not (active and base and route.origin is base and len(route.steps) == 1):
             return
@@ -56,7 +56,7 @@ class PreApplier:
         await map_bounded(runs, take, width=min(len(runs), self._passes.width))
 
     async def foresee_until(self, unpinning: Awaitable[object]) -> None:
-        """Waits for that, and meanwhile hashes what the next delta's pieces will give."""
+        """Awaits `unpinning`, and meanwhile foresees the next delta's pieces."""
         if self._can_foresee:
             await first_of(unpinning, self._foresee())
             logger.debug("hashed %d pieces while pins lasted", len(self._passes.foreseen))
@@ -70,7 +70,7 @@ class PreApplier:
         return is_pinned and buffers.size_bytes >= _LEAST_FORESEEN_BYTES
 
     async def _foresee(self) -> None:
-        """Runs until it is cancelled. The pieces stay in the cache, untaken."""
+        """Foresees pieces until it is cancelled. The pieces stay in the cache, untaken."""
         active = self._buffers.active
         assert active and active.manifest
         pending, passes, base = self._swarm.pending, self._passes, active.manifest.attempt
@@ -107,14 +107,15 @@ class PreApplier:
             await self._apply_as_they_come(None, await self._buffers.claim_standby(layout))
 
     async def _apply_as_they_come(self, base: Buffer | None, standby: Buffer) -> None:
-        """It returns only if it wants no more, or the first version comes with another layout."""
+        """Applies pending pieces. It returns only if it wants no more, or if the first version
+        comes with another layout."""
         pending, width = self._swarm.pending, self._passes.width
         attempt = base.manifest.attempt if base and base.manifest else None
         taken, turn = deque[list[Piece]](), asyncio.Lock()
 
         async def work() -> None:
             while self._wants_more():
-                async with turn:  # So that a piece wakes only one.
+                async with turn:  # The lock makes each piece wake only one task.
                     while not taken:
                         await pending.until_pieces(attempt)
                         if base is None and pending.first_layout != standby.selection.whole:

@@ -1,10 +1,10 @@
-"""Gives the standby buffer another layout, and keeps the chunks that both layouts have.
+"""This module gives the standby buffer a new layout, and keeps the chunks that both layouts have.
 
-A tensor that is added, dropped or resized shifts all that lie after it, and there is no room for a
-third buffer. So the chunks are moved within the weights' file, which the new buffer is made out of.
-Tensors have the same order in every layout, so no chunk has to pass another.
+A tensor that is added, dropped or resized shifts all the later tensors, and there is no room for a
+third buffer. So the chunks are moved within the weights' file, which the new buffer reuses. Tensors
+have the same order in every layout, so no chunk has to pass another.
 
-The move is not trusted, since a reader or a cleaner may have cost the file its memory (see
+The move is not trusted, since a reader or a cleanup job may have cost the file its memory (see
 `mapping`). What the new buffer holds is found by hashing it.
 """
 
@@ -23,7 +23,7 @@ from weightrelay.worker.room import header_of
 
 
 class _Shift(NamedTuple):
-    """The places of a run of chunks in the weights' file."""
+    """This is the old and new place of a run of chunks in the weights' file."""
 
     from_bytes: int
     to_bytes: int
@@ -32,17 +32,20 @@ class _Shift(NamedTuple):
 
 @dataclass
 class _Kept:
-    """Chunks are named by their rows in the new buffer."""
+    """This lists the chunks to keep, by their rows in the new buffer."""
 
     rows: Column
-    shifts: list[_Shift] = field(default_factory=list)  # that are still to be made, in file order
+    # These moves are still to be made, in file order.
+    shifts: list[_Shift] = field(default_factory=list)
     # Making the new buffer destroys the small files, and whatever lies under its header.
     copies: dict[int, bytes] = field(default_factory=dict)
 
 
 async def claim_with_chunks(buffers: Buffers, passes: Passes, whole: Layout) -> Buffer:
-    """As `Buffers.claim_standby`. It costs a pass over the buffer, which is wasted if the active
-    one holds a later version."""
+    """Does what `Buffers.claim_standby` does, but keeps the buffer's chunks across layouts.
+
+    That costs a pass over the buffer, which is wasted if the active buffer holds a later version.
+    """
     await buffers.make_writable(whole)
     old = buffers.unseal_standby()
     if old is None or is_reserved(old.path):
@@ -88,7 +91,7 @@ def _unpack(kept: _Kept, new: Buffer) -> None:
 
 
 def _shift(kept: _Kept, buffer: Buffer) -> None:
-    """In this order, a chunk has always left its place before another is written there."""
+    """Makes the moves in an order in which no chunk is overwritten before it has moved."""
     down = [it for it in kept.shifts if it.to_bytes < it.from_bytes]
     up = [it for it in reversed(kept.shifts) if it.to_bytes > it.from_bytes]
     if kept.shifts:

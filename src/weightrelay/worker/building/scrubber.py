@@ -1,10 +1,12 @@
-"""Reads again every buffer that rollouts can read: the active one, and the other while it is pinned
-or staged. Each chunk must still have the check that it had when it was hashed.
+"""This module rereads the buffers that rollouts can read, to find corruption in memory (*rot*).
 
-A pass takes a tenth of a core. If its rests would then add up to more than a pause, they are
-shortened, down to a tenth of all the host's cores.
+Those are the active buffer, and the standby buffer while it is pinned or staged. Each chunk must
+still have the checksum that it had when it was hashed.
 
-It slows down while a version is being built, since it may share that core. A builder may be busy
+A pass takes a tenth of a core. If its rests would then add up to more than `scrub_pause_s`, they
+are shortened, until the pass takes a tenth of all the host's cores.
+
+A pass slows down while a version is being built, since they may share a core. A builder may be busy
 for ever, or stuck behind a slow link, so this lengthens a pass by half a pause at most.
 """
 
@@ -51,7 +53,8 @@ class Scrubber:
             return
         changed = await in_thread(None, buffer.contents.changed, rows)
         is_patched = buffer.patch_count != patch_count or not buffer.written.is_set()
-        if buffer.manifest is not manifest or is_patched:  # It has been written, which is no rot.
+        # A legitimate write has changed the bytes.
+        if buffer.manifest is not manifest or is_patched:
             return
         for row in changed[buffer.contents.hashes[changed].any(axis=1)].tolist():
             index = buffer.contents.chunks[row]
