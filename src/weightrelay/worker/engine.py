@@ -1,12 +1,13 @@
-"""What a worker asks of an inference engine. tests/engines/contract.py holds each one to it.
+"""This module defines what a worker asks of an inference engine. tests/engines/contract.py tests
+it.
 
 An engine has room for one version. The worker decides when that changes, and does the draining,
-tagging and refusing. An engine only has to keep one rule: **whatever it yields was made
-entirely by the load whose token the request names.** It must check that with the request itself,
-since a server can restart between any two calls. The one exception is a request that goes on across
-versions: see `PausingEngine`.
+tagging and refusing. An engine only has to keep one rule: **whatever it yields was made entirely by
+the load whose token the request names.** It must check that with the request itself, since a server
+can restart between any two calls. The one exception is a request that goes on across versions: see
+`PausingEngine`.
 
-The worker calls from its event loop, which nothing here may block.
+The worker calls these methods from its event loop, which they must not block.
 """
 
 import asyncio
@@ -29,13 +30,14 @@ from weightrelay.weights.parts import WHOLE, Part
 T = TypeVar("T")
 
 Json = dict[str, Any]
-Route = Literal["completions", "chat/completions"]  # under /v1/
-# Gives each answer under its host's name. Raises Stale, naming a host that gave none.
+Route = Literal["completions", "chat/completions"]  # These routes are under /v1/.
+# This returns each answer under its host's name, or raises Stale with a host that gave none.
 AskOthers = Callable[[Json], Awaitable[dict[str, Json]]]
 
-UNFINISHED = "abort"  # the `finish_reason` of a choice that was cut short, as in vLLM and SGLang
-SPANS = "weights_spans"  # in a choice: see `PausingEngine`
-PROGRESS = "weightrelay_progress"  # in an answer: see `progress_of`
+# This is the `finish_reason` of a choice that was cut short, as in vLLM and SGLang.
+UNFINISHED = "abort"
+SPANS = "weights_spans"  # This is a key in a choice: see `PausingEngine`.
+PROGRESS = "weightrelay_progress"  # This is a key in an answer: see `progress_of`.
 
 
 async def _at_once() -> None:
@@ -48,55 +50,63 @@ async def _ask_nobody(_: Json) -> dict[str, Json]:
 
 @dataclass(frozen=True, slots=True)
 class PatchFile:
-    """A `codec.patch.Patch` in shared memory, which says how a version differs from an older one.
+    """This is a `codec.patch.Patch` in shared memory: the changes from an older version.
 
     Its memory is reused for later patches. A reader that comes too late gets Corrupt.
     """
 
     path: Path
-    identity: int  # as in `Patch.identity`. An engine must ignore a file that has another.
-    layout: Layout  # of both versions' weights on this host
-    base_hash: str  # of the older version. Only an engine that holds that one may take the patch.
+    identity: int  # This is `Patch.identity`. An engine must ignore a file with another identity.
+    layout: Layout  # Both versions' weights have this layout on this host.
+    base_hash: str  # Only an engine that holds the version with this hash may take the patch.
 
 
 @dataclass(frozen=True, slots=True)
 class Load:
-    """One version, or this host's part of it, verified, in shared memory."""
+    """This describes one verified version in shared memory, or this host's part of it."""
 
-    token: str  # Random hex. No other load has it, not even one of the same version.
+    token: str  # This is random hex, unique even among loads of the same version.
     version: int
     hash: str
-    path: Path  # a safetensors file
-    layout: Layout  # of that file: the weights alone
-    data: memoryview  # that file after its header. What is written to it doesn't reach the file.
-    folder: Path  # It again, as model.safetensors, beside the version's small files, if it has any.
-    file_names: tuple[str, ...]  # of those. A cleaner may delete them, so don't list the folder.
-    undo_writes: Callable[[], None] = lambda: None  # to `data`. It blocks, so call it on a thread.
-    chunk_hashes: bytes | memoryview = b""  # the manifest's, for `weights.adapter.base_hash`
-    # It leads from the engine's last load to `data`, and may be taken instead of a full load. It is
-    # complete, but may leave out a few tensors, which must then be copied from `data`.
+    path: Path  # This is a safetensors file.
+    layout: Layout  # This is the layout of that file, which has only the weights.
+    # This is that file after its header. Writes to this view don't reach the file.
+    data: memoryview
+    # This folder has the file as model.safetensors, beside any small files of the version.
+    folder: Path
+    # These name the small files. A cleanup job may delete them, so don't list the folder.
+    file_names: tuple[str, ...]
+    # This discards any writes to `data`. It blocks, so call it on a thread.
+    undo_writes: Callable[[], None] = lambda: None
+    # These are the manifest's hashes, for `weights.adapter.base_hash`.
+    chunk_hashes: bytes | memoryview = b""
+    # The patch leads from the engine's last load to `data`, and may be taken instead of a full
+    # load. It is complete, but may leave out a few tensors, which must then be copied from `data`.
     patch: PatchFile | None = None
     # With a patch, the weights in `data`, `path` and `folder` are ready only after this returns.
     # The worker calls it itself, unless the engine says `awaits_data`: see `PatchingEngine`.
     # It raises Unavailable once the host's other engines have needed the buffer for a later
     # version. So an engine that remembers anything of the weights must call it after reading them.
     until_written: Callable[[], Awaitable[object]] = _at_once
-    # For the tag.
+    # These fields go into a rollout's tag.
     step: int | None = None
     run: int = 0
-    files_hash: str = ""  # of the small files alone
-    # On a replica of several hosts.
-    whole_layout: Layout | None = None  # of all the weights, whose chunks `chunk_hashes` are of
-    ask_others: AskOthers = _ask_nobody  # It reaches their `answer`, in the order of their parts.
-    follows: str | None = None  # the token of the last load, if its requests go on with this one
+    files_hash: str = ""  # This covers only the small files.
+    # These fields are for a replica of several hosts.
+    # This is the layout of all the weights, to which `chunk_hashes` refers.
+    whole_layout: Layout | None = None
+    # This calls the other hosts' `answer`, in the order of their parts.
+    ask_others: AskOthers = _ask_nobody
+    # This is the last load's token, if its requests continue with this load.
+    follows: str | None = None
 
     @property
     def model_layout(self) -> Layout:
-        """Of the weights on all hosts."""
+        """Returns the layout of the weights on all hosts."""
         return self.whole_layout or self.layout
 
     def read_files(self) -> dict[str, bytes]:
-        """The version's small files, by name. It blocks, so call it on a thread."""
+        """Returns the version's small files by name. It blocks, so call it on a thread."""
         try:
             return files_in(self.folder, self.file_names)
         except FileNotFoundError as error:
@@ -105,12 +115,13 @@ class Load:
 
 @dataclass(frozen=True, slots=True)
 class Request:
-    token: str  # of the load that must answer it
+    token: str  # The load with this token must answer the request.
     route: Route
-    body: Json  # The client's, with `model` set to the configured name. Options pass through.
-    # False if the client wants token ids alone. The worker then empties each choice's text.
+    # This is the client's body, with `model` set to the configured name. Options pass through.
+    body: Json
+    # This is false if the client wants only token ids. The worker then empties each choice's text.
     wants_text: bool = True
-    # The worker sets it to cut the request short: see `Engine.generate`.
+    # The worker sets this event to cut the request short: see `Engine.generate`.
     cut: asyncio.Event = field(default_factory=asyncio.Event)
     across_versions: bool = False  # Only a `PausingEngine` gets such a request.
     wants_progress: bool = False  # See `progress_of`. An engine may ignore it.
@@ -128,12 +139,12 @@ class Request:
 
     @property
     def prompt_count(self) -> int:
-        """vLLM answers each of `prompt_embeds` as one more prompt."""
+        """Counts the prompts. vLLM answers each of `prompt_embeds` as one more prompt."""
         fields = () if self.is_chat else ("prompt", "prompt_embeds")
         return sum(_count_prompts(self.body.get(it)) for it in fields) or 1
 
     def new_envelope(self) -> Json:
-        """The fields that its reply begins with, or each of its chunks."""
+        """Returns the fields that the reply, or each of its chunks, begins with."""
         chat_kind = "chat.completion.chunk" if self.is_streamed else "chat.completion"
         return {
             "id": f"{'chatcmpl' if self.is_chat else 'cmpl'}-{secrets.token_hex(12)}",
@@ -143,7 +154,7 @@ class Request:
         }
 
     def text_field(self, text: str, is_first: bool = True) -> Json:
-        """The field of a choice that has its text, or in a stream the next part of that."""
+        """Returns the field of a choice that has its text, or in a stream the next part of it."""
         if not self.is_chat:
             return {"text": text}
         message = ({"role": "assistant"} if is_first else {}) | {"content": text}
@@ -151,7 +162,7 @@ class Request:
 
 
 def _count_prompts(given: object) -> int:
-    """A prompt may be a text or token ids, or a list of either."""
+    """Counts the prompts in a field, which may be a text, token ids, or a list of either."""
     if isinstance(given, list) and not (given and isinstance(given[0], int)):
         return len(given)
     return 0 if given is None else 1
@@ -160,17 +171,18 @@ def _count_prompts(given: object) -> int:
 class Engine(Protocol):
     @property
     def maps_buffer(self) -> bool:
-        """If it generates from the buffer itself, which then stays pinned until just before the
-        next load. Otherwise it takes a copy, and may not read the buffer after `load`."""
+        """Returns True if the engine generates from the buffer itself, which then stays pinned
+        until just before the next load. Any other engine must not read the buffer after `load`."""
 
     async def load(self, load: Load) -> None:
-        """Returns only when the engine holds every tensor and has dropped its caches. Starts or
-        restarts whatever it needs, and waits for closed requests to be really gone.
+        """Loads a version, and returns once the engine has every tensor and has dropped its caches.
 
-        No `generate` is open meanwhile, unless `load.follows` is set. If it raises, or is cancelled
-        at `load_timeout_s`, the engine is taken to hold nothing, and it is called again: that call
-        must then repair anything, and outlast what is left of the last. The error's text is shown
-        to operators.
+        It starts or restarts whatever it needs, and waits for closed requests to be really gone. No
+        `generate` is open meanwhile, unless `load.follows` is set.
+
+        If it raises, or is cancelled at `load_timeout_s`, the engine is taken to hold nothing, and
+        `load` is called again. That call must repair anything, and outlast what is left of the last
+        call. The error's text is shown to operators.
         """
 
     def generate(self, request: Request) -> AsyncGenerator[Json, None]:
@@ -195,38 +207,48 @@ class Engine(Protocol):
         """
 
     async def decode(self, request: Request, prompt_ids: list[int], ids: list[int]) -> Json:
-        """What the reply's choice would say if the model had made `ids` after `prompt_ids`:
-        `{"text": ...}` for a completion, and for a chat `{"message": ...}`, with any reasoning
-        and tool calls parsed. `segments` gets the text of a rollout that was cut in this way.
+        """Returns what the reply's choice would say if the model had made `ids` after `prompt_ids`.
+
+        That is `{"text": ...}` for a completion, and for a chat `{"message": ...}`, with any
+        reasoning and tool calls parsed. `segments` uses this to get the text of a rollout that was
+        cut.
 
         It decodes all of `ids`, which are never empty, and looks for no end token or stop string.
         The body has the request's options, and a chat's messages, but a completion's `prompt` is
-        `prompt_ids`. Raises as `generate` does. It must reject a request that a completion of
+        `prompt_ids`. It raises as `generate` does. It must reject a request that a completion of
         its token ids would not have continued rightly, as when its template has stop strings, or
         the server adds a penalty.
         """
 
     async def holds(self, token: str) -> bool:
-        """Whether it is alive and still has that load. Asked every second, and after a failure.
-        It only makes the worker load again: no tag depends on it. To say why not, it may raise."""
+        """Returns whether the engine is alive and still has that load. To say why not, it may
+        raise.
+
+        The worker asks every second, and after a failure. The answer only makes the worker load
+        again, and no tag depends on it.
+        """
 
     async def close(self) -> None:
-        """The worker is stopping. Ends any process that the engine started."""
+        """Ends any process that the engine started, because the worker is stopping."""
 
 
 def progress_of(token: str, prompt_ids: list[int], ids: list[int], logprobs: list[float]) -> Json:
-    """What `generate` may yield after each step but the last, if the request `wants_progress`, so
-    that the rollout outlasts the worker. Such a request is for a whole reply of one choice.
+    """Returns a progress report, which lets a rollout survive the loss of its worker.
 
-    The load with this `token` has made the new `ids`. Only the first needs `prompt_ids`.
+    `generate` may yield one after each step but the last, if the request `wants_progress`. Such a
+    request is for a whole reply of one choice. The load with this `token` has made the new `ids`.
+    Only the first report needs `prompt_ids`.
     """
     made = {"token": token, "prompt_ids": prompt_ids, "ids": ids, "logprobs": logprobs}
     return {"choices": [], PROGRESS: made}
 
 
 def check_takes(engine: Engine, layout: Layout) -> None:
-    """An engine says `takes_adapters = True` if it applies or refuses a version's LoRA adapter: see
-    `weights.adapter`. Any other would serve the bare base."""
+    """Raises if a version has a LoRA adapter that this engine would ignore.
+
+    An engine sets `takes_adapters = True` if it applies or refuses an adapter: see
+    `weights.adapter`. Any other engine would serve the bare base.
+    """
     if has_adapter(layout) and not getattr(engine, "takes_adapters", False):
         raise BadWeights(
             "it has a LoRA adapter, and this engine doesn't say takes_adapters: use one that does,"
@@ -239,11 +261,13 @@ class CheckingEngine(Protocol):
     """An engine may have this method too. Without it, every version is tried."""
 
     async def check(self, load: Load) -> None:
-        """Raises a WeightRelayError that says why, if it can tell that this version won't load.
+        """Raises a WeightRelayError that says why, if the engine can tell that a version won't
+        load.
+
         The worker then skips the version. Requests go on meanwhile, and nothing may disturb them.
 
-        Later versions need the buffer of the one that it serves. So an engine that maps that buffer
-        must take a copy before it raises, and have `maps_buffer` false until its next load.
+        Later versions need the buffer of the version being served. So an engine that maps that
+        buffer must take a copy before it raises, and have `maps_buffer` false until its next load.
         """
 
 
@@ -260,12 +284,12 @@ class PausingEngine(Protocol):
     """
 
     async def pause(self) -> None:
-        """From its return until the next load, no request may read the buffer. An engine that has
-        a copy should go on generating for as long as it can, and pause in that load."""
+        """Keeps every request from reading the buffer until the next load. An engine that has its
+        own copy should go on generating for as long as it can, and pause in that load."""
 
 
 def spans_of(makers: list[str]) -> list[Json]:
-    """For SPANS, from the token of the load that made each of a choice's tokens."""
+    """Returns the value for SPANS, given the token of the load that made each output token."""
     spans, end = [], 0
     for token, run in itertools.groupby(makers):
         start, end = end, end + len(list(run))
@@ -284,7 +308,7 @@ class PatchingEngine(Protocol):
 
     @property
     def last_load(self) -> str:
-        """Says for `status` whether the last load was a patch or a full load, and why."""
+        """Says, for `status`, whether the last load was a patch or a full load, and why."""
 
     async def stage(self, patch: PatchFile) -> None:
         """Reads the patch as it grows, and returns once the engine has all of it or can't use it.
@@ -301,9 +325,11 @@ class StartingEngine(Protocol):
     """An engine may have this method too, if it can begin a slow start without the weights."""
 
     async def start_ahead(self, layout: Layout, files: dict[str, bytes]) -> None:
-        """A new worker is still fetching weights of this layout, and has verified their small
-        files. The call is cancelled before the first load, which may have others. If it raises,
-        that load is left to say why."""
+        """Starts the engine while a new worker is still fetching weights of this layout.
+
+        The small `files` have been verified. The call is cancelled before the first load, which may
+        have other files. If it raises, that load is left to report the cause.
+        """
 
 
 @runtime_checkable
@@ -311,7 +337,8 @@ class StallingEngine(Protocol):
     """An engine may have this method too, if it can't soon tell a hang from a slow step."""
 
     def is_stalled(self) -> bool:
-        """As of the last `holds`. The worker then takes no new request, but cuts none."""
+        """Returns whether the engine seemed hung at the last `holds`. The worker then takes no new
+        request, but cuts none."""
 
 
 @runtime_checkable
@@ -319,7 +346,7 @@ class RestartingEngine(Protocol):
     """An engine may have this method too, if some loads take as long as a start."""
 
     def would_restart(self) -> bool:
-        """For the version of the last `check`. A region's workers then take turns to load it."""
+        """Returns whether the last checked version needs a restart. Workers then take turns."""
 
 
 @runtime_checkable
@@ -327,8 +354,8 @@ class MeteredEngine(Protocol):
     """An engine may have this method too, if it can be slow to make the replies of a cut."""
 
     def worked_s(self) -> float:
-        """The processor time of the thread that makes replies. While it is busy, the worker waits
-        for longer than 3 s, as long as the next version can still be in time."""
+        """Returns the CPU time of the thread that makes replies. While that thread is busy, the
+        worker waits for longer than 3 s, as long as the next version can still be in time."""
 
 
 @runtime_checkable
@@ -336,7 +363,7 @@ class CachingEngine(Protocol):
     """An engine may have this method too. Without it, the logprob check has its wider limits."""
 
     def has_plain_cache(self) -> bool:
-        """Tell whether it knows that its KV cache has 16 bits or more."""
+        """Returns whether the KV cache is known to have 16 bits or more."""
 
 
 @runtime_checkable
@@ -349,25 +376,25 @@ class SpanningEngine(Protocol):
     """
 
     async def answer(self, token: str, question: Json) -> Json:
-        """To the first host's `Load.ask_others`. Raises Unavailable unless it has that load."""
+        """Answers the first host's `Load.ask_others`, or raises Unavailable without that load."""
 
 
 @dataclass(frozen=True, slots=True)
 class Setup:
-    """What an engine is made from: `[engine]` in cluster.toml, for one worker."""
+    """An engine is made from this, which is `[engine]` in cluster.toml for one worker."""
 
     worker_name: str
     model: str
     options: Mapping[str, Any]
-    data_dir: Path  # the worker's, for logs and the like
+    data_dir: Path  # This is the worker's folder, for logs and the like.
     part: Part = WHOLE
-    host: str = "127.0.0.1"  # this machine, as other workers reach it
-    # The workers' secrets of the moment, if the cluster has any. Any two have one in common.
+    host: str = "127.0.0.1"  # Other workers reach this machine by this name.
+    # This returns the workers' current secrets, if the cluster has any. Any two workers share one.
     shared_keys: Callable[[], list[bytes]] = list
-    # Of a host with several engines, each of which has its own `data_dir`.
+    # This numbers the engines of a host that has several, each with its own `data_dir`.
     number: int | None = None
-    host_dir: Path | None = None  # the worker's data folder, for what they all may know
-    verdicts_dir: Path | None = None  # where the operator may have put the verdicts of self-checks
+    host_dir: Path | None = None  # This is then the worker's data folder, which the engines share.
+    verdicts_dir: Path | None = None  # The operator may have put the verdicts of self-checks here.
 
     @property
     def shared_dir(self) -> Path:
@@ -380,12 +407,12 @@ class Setup:
             raise BadConfig(f"fix [engine.options]: {error}") from None
 
 
-# Called on the worker's event loop. Leave anything slow to the first load.
+# This is called on the worker's event loop, so leave anything slow to the first load.
 MakeEngine = Callable[[Setup], Engine]
 
 
 def describe(error: Exception) -> str:
-    """An engine's error, as one line for operators."""
+    """Returns an engine's error as one line for operators."""
     if isinstance(error, TimeoutError):
         return "it does not answer"
     return " ".join(str(error).split())[:500] or type(error).__name__

@@ -1,4 +1,4 @@
-"""A worker with engines. It serves and reports their newest version, and not its buffers'."""
+"""This module adds engines to a worker, which then serves and reports the engines' version."""
 
 import asyncio
 import contextlib
@@ -57,7 +57,7 @@ def engines_for(
     *,
     is_live: bool = True,
 ) -> list[Engine]:
-    """Makes this worker's engines. A worker for one version has only one."""
+    """Makes this worker's engines. A worker for one fixed version has only one engine."""
     settings = cluster.engine
     assert settings is not None
     options, folder = settings.options_of(node.name), cluster.data_dir(node)
@@ -166,7 +166,7 @@ class EngineWorker(Worker):
         if len(self._loaders) > 1:
             loader.number = number
             SERVER.set(number)
-            with contextlib.suppress(OSError):  # A full disk must not keep it from serving.
+            with contextlib.suppress(OSError):  # A full disk must not keep the engine from serving.
                 _folder_of(self._client.cluster, self._node, number).mkdir(exist_ok=True)
         staging = forever("stage a patch", loader.patching.stage_next)
         await gather_or_cancel(self._keep_loaded(loader), staging)
@@ -182,7 +182,7 @@ class EngineWorker(Worker):
         layout, files = await self._buffers.first_files
         try:
             await engine.start_ahead(layout, files)
-        except Exception as error:  # An engine's bug must not end the worker, which feeds others.
+        except Exception as error:  # An engine's bug must not end the worker, which supplies peers.
             logger.info("the engine can't start before its first load: %s", describe(error))
 
     async def close(self) -> None:
@@ -233,7 +233,8 @@ class EngineWorker(Worker):
             self.admission.check(now_s(), self._check_stage().version)
 
     def _check_stage(self) -> Load:
-        self.admission.check(now_s())  # Trouble with the buffers is the cause of any other.
+        # Check the buffers first, since their trouble causes any other.
+        self.admission.check(now_s())
         if self._stage.trouble or self._stage.last is None:
             raise Stale(self._stage.trouble)
         order = self.replica.agreement.order
@@ -254,8 +255,10 @@ class EngineWorker(Worker):
         return await self._gateway.engine_metrics()
 
     async def _answer_health(self, request: web.Request) -> web.Response:
-        """Routers send rollouts wherever this succeeds, so a live engine is not enough, nor is a
-        replica's later host that is ready."""
+        """Answers a router's health check, which succeeds only if a rollout would be admitted.
+
+        So a live engine is not enough, and a replica's host that is not the first always fails.
+        """
         check_probe(self._node, request)
         await self._dispatcher.check_ready()
         return web.Response()

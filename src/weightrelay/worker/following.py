@@ -1,6 +1,7 @@
-"""A host finds its replica's first host through the relays, and keeps one connection to it.
+"""This module finds a replica's first host through the relays, and keeps a connection to it.
 
-If there is none, and it has the first part, it takes the lease (`lease.py`) and leads.
+If there is no first host, and this host has the first part, it takes the lease (`lease.py`) and
+leads.
 """
 
 import asyncio
@@ -62,10 +63,10 @@ class Following:
         return None
 
     async def _follow(self, host: Host) -> None:
-        """Raises if that host doesn't lead, and otherwise returns once it is lost.
+        """Follows a host until the connection is lost. Raises if that host doesn't lead.
 
-        A connection that was made with old keys soon ends, which would fail the running rollouts.
-        So another takes its place before it is closed.
+        A connection that was made with old keys will soon end, which would fail the running
+        rollouts. So a new connection replaces it before it is closed.
         """
         try:
             async with contextlib.AsyncExitStack() as links:

@@ -1,4 +1,4 @@
-"""What the worker knows of the head, and since when."""
+"""This module reads the head through the relays, and records how fresh that knowledge is."""
 
 import asyncio
 import contextlib
@@ -31,27 +31,27 @@ from weightrelay.runtime.waiting import Notifier
 from weightrelay.worker.timeline import Timeline
 
 _GOODBYE_TIMEOUT_S = 0.5
-_FIRST_READ_S = 2.0  # for which a worker that has just started waits its turn
-# A lease runs from the asking of one read to the answer of the next. Only what it leaves beyond
-# this can be spent on waiting for a silent relay.
+_FIRST_READ_S = 2.0  # A worker that has just started waits this long for a relay's periodic read.
+# A lease must cover the time from asking one read to the answer of the next. Only the part of the
+# lease beyond this can be spent on waiting for a silent relay.
 _TWO_READS_S = 0.6
-# They are a third of a lease apart, and an answer that takes over two thirds comes too late anyway.
+# Overdue reads are a third of a lease apart, and an answer that takes over two thirds is too late.
 _MOST_OVERDUE_READS = 2
 _LATE_ANSWER_S = 0.5  # A relay's read seldom takes longer, even behind pieces on the link.
 
 
 class _Question(NamedTuple):
     nonce: bytes
-    before: LogState  # what had been seen when it was first asked
+    before: LogState  # This is what had been seen when the question was first asked.
     accept: Callable[[LogState], LogState]
     asked_at_s: float
 
 
 class _Reply(NamedTuple):
-    state: LogState  # checked
+    state: LogState  # This state has been checked.
     asked_at_s: float
-    is_confirmed: bool  # If not, it only shows how far behind this worker is.
-    unanswered: _Question | None = None  # if it is only a notification
+    is_confirmed: bool  # An unconfirmed state only shows how far behind this worker is.
+    unanswered: _Question | None = None  # This is set if the reply is only a notification.
 
 
 class HeadWatcher:
@@ -70,11 +70,12 @@ class HeadWatcher:
         self._own_lease_s = cluster.settings.lease_s
         self._wanted = False  # A rollout is waiting for a newer read.
         self._unanswered: _Question | None = None
-        self._asked_at_s = -math.inf  # of the newest question
+        self._asked_at_s = -math.inf  # This is when the newest question was asked.
         # Both stay None until a read issued by this process returns, whatever is on its disk.
         self.read: Read | None = None
         self.state: LogState | None = None
-        self.recent_states = Recent[int, LogState](1 + MAX_BEHIND)  # by version, oldest first
+        # These are by version, oldest first.
+        self.recent_states = Recent[int, LogState](1 + MAX_BEHIND)
         self.trouble = "no relay has answered yet"
         self.changes = Notifier()
         self.timeline = Timeline()
@@ -104,20 +105,22 @@ class HeadWatcher:
         )
 
     async def read_in_turn(self) -> None:
-        """The relay answers with its next read, or sooner with a notification. Even a worker that
-        has just started waits its turn, or the link's requests would grow with the fleet's
-        churn."""
+        """Makes an ordinary read, which the relay answers with its next read or a notification.
+
+        Even a worker that has just started waits for that read, or the requests on the link would
+        grow with the fleet's churn.
+        """
         age_s = now_s() - self.read.asked_at_s if self.read else math.inf
         if self._lease_s / 2 < age_s < self._lease_s and not self._unanswered:
-            # An answer that was held up is as old as its question, so the next can't wait.
+            # A delayed answer is as old as its question, so the next read can't wait.
             await self._read(urgent=True)
-        elif self.read and self._lease_s <= _TWO_READS_S:  # No question has time to wait its turn.
+        elif self.read and self._lease_s <= _TWO_READS_S:  # The lease is too short for any waiting.
             await self._read(urgent=True)
         elif self.read:
             await first_of(self._read(urgent=False), self._listen_at_a_second_relay())
         else:
-            # This question takes no notification, so it is asked anew if a hurried read overtakes
-            # it.
+            # This question accepts no notification, so it is asked again if an urgent read
+            # overtakes it.
             await first_of(self._read(urgent=False), self.changes.until(lambda: self.read))
 
     async def read_when_overdue(self) -> None:
@@ -151,7 +154,8 @@ class HeadWatcher:
         await self.changes.until(lambda: self.read and self.read.asked_at_s > after_s, timeout_s)
 
     async def say_goodbye(self, condition: Condition) -> None:
-        """Or the relays would take its silence for a failure."""
+        """Tells the relays that this worker is stopping, or its silence would count as a
+        failure."""
 
         async def tell(relay: str) -> None:
             ask, body = self._relays.client.ask, messages.encode(condition)
@@ -167,8 +171,11 @@ class HeadWatcher:
         await gather_or_cancel(*map(tell, self._relays.addresses))
 
     async def _listen_at_a_second_relay(self) -> NoReturn:
-        """A relay that has frozen would hold up a swap until the question is hedged. That must not
-        be soon, as it costs a read over the link. But a question that waits its turn costs none."""
+        """Asks a second relay too, once pieces of the next version have come and no answer has.
+
+        A frozen relay would otherwise delay a swap until the question is hedged. Hedging must be
+        late, since it costs a read over the link, but an ordinary question costs none.
+        """
         await asyncio.sleep(read_period_s(self._lease_s) + _LATE_ANSWER_S)
         while True:
             if self.timeline.has_received(self.version + 1):
@@ -240,19 +247,22 @@ class HeadWatcher:
         nonce = PUBLIC_NONCE if is_notification else query.nonce
         state = open_answer(answer, nonce, self._relays.client.keys.verify_store)
         if is_notification:
-            # It may be of any age, so an older one is no sign that the log went back.
+            # A notification may be of any age, so an old one doesn't show that the log went back.
             state, asked_at_s = self._high_water.seen.or_later(state), -math.inf
         if answer.head.is_confirmed:
             unanswered = question if is_notification else None
             return _Reply(accept(state), asked_at_s, is_confirmed=True, unanswered=unanswered)
         check_follows(state, before)
-        if self.state is None:  # It may have served that version before, so no older one will do.
+        # The worker may have served that version before a restart, so it can't serve an older one.
+        if self.state is None:
             raise Unavailable(f"version {state.version} waits for a second store to confirm it")
         return _Reply(state, asked_at_s, is_confirmed=False)
 
     def _is_fresh(self) -> bool:
-        """If not it wants a true read, or a relay could keep it busy with notifications and nothing
-        else."""
+        """Returns whether the last read is recent enough to accept a notification as an answer.
+
+        Otherwise a relay could keep the worker busy with notifications, and never renew its lease.
+        """
         return self.read is not None and now_s() - self.read.asked_at_s < self._lease_s / MAX_BEHIND
 
     async def _ask(self, relay: str, query: HeadQuery, timeout_s: float) -> HeadAnswer:

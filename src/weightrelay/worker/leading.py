@@ -1,6 +1,7 @@
-"""The first host's side of a replica's connections: which host has each part, and what it is told.
+"""This module is the leader's side of a replica's connections. The leader is the *first host*.
 
-A spare is told what to build, but is not waited for.
+It tracks which host has each part, and sends each host its orders. A *spare* is a second host for a
+part. A spare is told what to build, but is not waited for.
 """
 
 import asyncio
@@ -41,7 +42,7 @@ class Leading:
         return [ChannelRoute("/replica/follow", self._lead, check=self._check_leads)]
 
     async def run(self) -> float:
-        """Once it has the lease, and until it resigns. Returns for how long it must give way."""
+        """Leads until this host loses the lease or resigns. Returns how long it must not lead."""
         self._replica.agreement.is_first, self._replica.first_host = True, self._replica.host
         self._replica.announce()
         try:
@@ -51,7 +52,8 @@ class Leading:
                 self._until_deserted(),
             )
             logger.info("no longer the replica's first host")
-            return 2 * _DESERTED_S if is_deserted else SILENCE_S  # They try to reach it first.
+            # Meanwhile the other hosts try to reach this host before electing another.
+            return 2 * _DESERTED_S if is_deserted else SILENCE_S
         finally:
             self._replica.agreement.is_first, self._replica.first_host, self._replica.handover = (
                 False,
@@ -68,8 +70,8 @@ class Leading:
         )
 
     async def _until_deserted(self) -> bool:
-        """Until it has long lacked a host, while one that could lead does not reach it either.
-        Those two may reach each other."""
+        """Waits until a host has long been missing, while a possible leader isn't connected either.
+        Those two may be able to reach each other."""
         replica = self._replica
         while True:
             await self._buffers.changes.until(lambda: not replica.is_whole)
@@ -81,7 +83,8 @@ class Leading:
                 return True
 
     async def _hand_over_parts(self) -> None:
-        """To spares that have been fitter for a while. Returns when its own turn has come."""
+        """Hands parts over to spares that have been healthier for a while. Returns when this host
+        must hand over its own part."""
         changes, stop_s = self._buffers.changes, self._stop_timeout_s
 
         def has_changed() -> bool:
@@ -103,7 +106,8 @@ class Leading:
             self._drop(host)
 
     def _must_give_way_to(self, hosts: list[Host]) -> bool:
-        """The file may have changed, or a host has come whose pattern sorts before this one's."""
+        """Returns whether another part should lead. The cluster file may have changed, or a host
+        may have come whose pattern sorts before this host's."""
         return (
             first_part(self._replica.host, hosts, self._replica.listed) != self._replica.host.part
         )
@@ -136,8 +140,8 @@ class Leading:
                 await self._lead_host(link, await self._keep_waiting(link, holding))
 
     async def _keep_waiting(self, link: Channel, holding: Holding) -> Holding:
-        """Until it may join. It is told why it may not, and what to build, so that a spare host is
-        ready when its turn comes."""
+        """Keeps a host waiting until it may join. Meanwhile the host is told why it may not, and
+        what to build, so that a spare is ready when its turn comes."""
         try:
             while self._replica.is_first:
                 if not (
@@ -165,7 +169,7 @@ class Leading:
         return f"standing by: {holder.name} has part {host.part}"[:MAX_TEXT] if holder else None
 
     async def _lead_host(self, link: Channel, holding: Holding) -> None:
-        """A host that has restarted, or has new keys, replaces its old connection."""
+        """Serves a member host. After a restart or new keys, this replaces its old connection."""
         host, others = holding.host, self._replica.agreement.others
         if host not in self._replica.channels:
             logger.info("%s, with part %s, has joined the replica", host.name, host.part)

@@ -1,4 +1,4 @@
-"""Takes and keeps the lease of a replica's first host. `protocol/election.py` has the rules."""
+"""This module takes and renews a first host's lease. `protocol/election.py` has the rules."""
 
 import asyncio
 import contextlib
@@ -26,7 +26,7 @@ from weightrelay.runtime.waiting import Notifier
 from weightrelay.worker.head_watcher import HeadWatcher
 
 _ANSWER_S = 5.0
-_STRAGGLER_S = 1.0  # for which the other relays are awaited, once one has answered
+_STRAGGLER_S = 1.0  # Once one relay has answered, the others get this long.
 
 
 class FirstHostLease:
@@ -36,14 +36,16 @@ class FirstHostLease:
         self._replica, self._host = replica, host
         self._relays, self._watcher, self._changes = relays, watcher, changes
         self._taken_at_s = self._renewed_at_s = -math.inf
-        self._floor: int | None = None  # No earlier first host has served a later version.
-        self._is_on_record = False  # as the first host, at every relay
+        # No earlier first host has served a later version than this.
+        self._floor: int | None = None
+        self._is_on_record = False  # This is true once every relay has recorded this first host.
         self._misses_a_relay = False
-        self.last_first: Host | None = None  # the last that this host has followed
-        self.doubt: str | None = None  # why it could not take the lease, if someone must act
+        self.last_first: Host | None = None  # This is the last first host that this host followed.
+        # This says why the lease was refused, if an operator must act.
+        self.doubt: str | None = None
 
     def lack(self, version: int) -> str | None:
-        """Why its holder may not serve this version."""
+        """Returns why the lease's holder may not serve this version, or None if it may."""
         if self._has_run_out:
             return "no relay has confirmed that it is still the first host"
         if self._floor is None or version < self._floor:
@@ -51,7 +53,7 @@ class FirstHostLease:
         return None
 
     async def withdraw(self) -> list[Roster]:
-        """Returns what the relays know of the replica."""
+        """Withdraws this host's claim, and returns what the relays know of the replica."""
         return await self._ask(claims=False, wants_hosts=True)
 
     async def take(self) -> None:
@@ -61,7 +63,8 @@ class FirstHostLease:
             raise Unavailable("no relay is answering")
         if others := rivals(self._host, rosters):
             await self.withdraw()
-            if others[0].address < self._host.address:  # Both may have given way.
+            # Both may have withdrawn, so the higher address backs off.
+            if others[0].address < self._host.address:
                 await asyncio.sleep(2 * (RENEW_EVERY_S + _STRAGGLER_S))
             raise Unavailable(f"{others[0].name} is becoming the first host")
         self._begin(asked_at_s)
@@ -72,15 +75,19 @@ class FirstHostLease:
         self._floor, self._is_on_record = None, False
 
     async def keep(self, is_follower: Callable[[Host], bool]) -> None:
-        """Until it has run out, and another host may have it. A follower's claim is one that was
-        held up on its way, and overtaken by its withdrawal."""
+        """Renews the lease until it has expired and another host may have it.
+
+        A follower's claim is ignored, since it must have been delayed and overtaken by its
+        withdrawal.
+        """
         await first_of(self._renew(is_follower), self._find_floor())
 
     async def _renew(self, is_follower: Callable[[Host], bool]) -> None:
         while True:
             await asyncio.sleep(RENEW_EVERY_S)
             if had_run_out := self._has_run_out:
-                # Behind a one-way cut, its claims would keep a spare out.
+                # Withdraw first, since behind a one-way partition its claims would keep a spare
+                # out.
                 if not (known := await self.withdraw()):
                     continue
                 try:
@@ -96,13 +103,13 @@ class FirstHostLease:
                     return
             elif rosters:
                 self._renewed_at_s = asked_at_s
-                if had_run_out:  # Another may have led meanwhile, and gone again.
+                if had_run_out:  # Another host may have led meanwhile, and gone again.
                     self._begin(asked_at_s)
                     self._changes.announce()
 
     async def _claim_again(self) -> list[Roster]:
-        """Returns nothing unless enough relays answer."""
-        # During its first term, a relay's record may be of an earlier one.
+        """Renews the claim, and returns the rosters, or none unless enough relays answer."""
+        # During the first term, a relay's record may be of an earlier term.
         may_be_on_record = not self._misses_a_relay and now_s() - self._taken_at_s > self._term_s
         rosters = await self._ask(
             claims=True, wants_hosts=may_be_on_record and not self._is_on_record
@@ -112,7 +119,7 @@ class FirstHostLease:
         return rosters if self._is_on_record or is_quorum(rosters, count) else []
 
     async def _claim_anew(self, known: list[Roster]) -> tuple[float, list[Roster]]:
-        """Returns the claims as they were read back, and when it asked for them."""
+        """Makes a new claim. Returns when it read the claims back, and what it read."""
         earlier = predecessors(self._host, known, self.last_first)
         self._check_succeeds(earlier, known)
         await self._ask(claims=True)
@@ -137,7 +144,7 @@ class FirstHostLease:
             raise Unavailable(self.doubt)
 
     async def candidates(self) -> list[Host]:
-        """While it holds the lease: the other running hosts of its part."""
+        """Returns the other running hosts of this host's part, while it holds the lease."""
         rosters, own = await self._ask(claims=not self._has_run_out, wants_hosts=True), self._host
         hosts = (host for roster in rosters for host in roster.hosts)
         return [it for it in hosts if it.part == own.part and it.name != own.name]

@@ -1,10 +1,10 @@
-"""What the last worker of this name has left in shared memory.
+"""This module finds the buffers that the last worker of this name has left in shared memory.
 
-Its buffers keep their memory and their bytes, under new names. All that is read of them here is a
-guess, which can only cost time: the builder hashes every chunk before it counts on one.
+They keep their memory and their bytes, under new names. All that is read of them here is a guess,
+which can only cost time, because the builder hashes every chunk before relying on it.
 
-Every pin ended with that worker's process, and its reader finds it revoked. So the bytes may
-change, but a file may not shrink (see `mapping`), and one that has the wrong size is not taken up.
+Every pin ended with the last worker's process, and its reader finds it revoked. So the bytes may
+change, but a file must not shrink (see `mapping`), and a file of the wrong size is not adopted.
 """
 
 import contextlib
@@ -27,20 +27,20 @@ _NEWEST = "newest"
 class Leftover(NamedTuple):
     path: Path
     layout: Layout
-    files: list[bytes]  # the small ones, in the layout's order
+    files: list[bytes]  # These are the small files, in the layout's order.
 
 
 def mark_newest(path: Path) -> None:
-    """The next worker starts from this buffer. Without the mark it may start from the other."""
+    """Marks the buffer that the next worker should start from."""
     with contextlib.suppress(OSError):
         path.with_name(_NEWEST).unlink(missing_ok=True)
         path.with_name(_NEWEST).symlink_to(pins_file(path).name)
 
 
 def find_leftovers(folder: Path) -> list[Leftover]:
-    """At most two, the newest first."""
+    """Returns at most two leftover buffers, the newest first."""
 
-    @cache  # The two nearly always have the same.
+    @cache  # The two buffers nearly always have the same layout.
     def layout_of(header: bytes, files: frozenset[Tensor]) -> Layout:
         return Layout([*guess_tensors(header), *files])
 
@@ -53,7 +53,7 @@ def find_leftovers(folder: Path) -> list[Leftover]:
 
 
 def empty(folder: Path, but: Iterable[Path] = ()) -> None:
-    """Deletes all but these buffers, and those that a paused reader may go on reading."""
+    """Empties the folder, except for these buffers and any that a paused reader may still read."""
     kept = {it for path in but for it in (path, pins_file(path), path.with_suffix(""))}
     buffers = [it for it in folder.glob("*.safetensors") if it not in kept]
     delete_mapped(filter(Path.is_file, [*buffers, *spares_in(folder)]))

@@ -1,13 +1,13 @@
-"""The folders through which readers open a buffer's files by name.
+"""This module manages the folders through which readers open a buffer's files by name.
 
-A name can be passed to any process, and used at any time. So each pin that asks is *lent* a folder
-of hard links, which goes with the pin. No name then ever leads to a later version.
+A path can be passed to any process, and used at any time. So each pin that asks is *lent* a folder
+of hard links, which is deleted with the pin. No path then ever leads to a later version.
 
-Whatever was opened or mapped through that folder keeps the folder alive in the kernel, which ends a
-watch on it only once the last of those has gone. That shows users in any process or container. The
-buffer is reserved (`mapping.set_reserved`) for as long as a sound pin has left any of its weights.
-If it has left one of a small file, the buffer only gets new small files.
-See journal/bugs/w43-a-pin-s-path.md.
+Any file that was opened or mapped through that folder keeps the folder alive in the kernel, which
+ends an inotify watch on it only once the last such use has gone. So the watch reveals users in any
+process or container. If the weights are still in use after a pin ended without being revoked, the
+buffer is reserved (`mapping.set_reserved`) until that use ends. If only a small file is in use, the
+buffer just gets new small files. See journal/bugs/w43-a-pin-s-path.md.
 """
 
 import contextlib
@@ -25,13 +25,15 @@ from weightrelay.weights.layout import WEIGHTS_FILE
 from weightrelay.worker.mapping import set_reserved
 
 _DELETE_SELF = 0x400
-_EVENT = struct.Struct("i12x")  # the watch in Linux's `inotify_event`, which here has no name
+# This reads the watch from Linux's `inotify_event`, whose name is empty here.
+_EVENT = struct.Struct("i12x")
 
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
 class _Watches:
-    """A user may have only 128 instances of inotify, so a process has one, from its first loan."""
+    """This is a process's one inotify instance, made at its first loan. A user may have only
+    128."""
 
     def __init__(self) -> None:
         self._fd = -1
@@ -48,7 +50,7 @@ class _Watches:
         return watch
 
     def alive(self) -> set[int | None]:
-        """A folder that has no watch counts as in use for good."""
+        """Returns the live watches, and None, since a folder with no watch counts as in use."""
         with contextlib.suppress(BlockingIOError):
             while self._fd >= 0:
                 events = _EVENT.iter_unpack(os.read(self._fd, 256 * _EVENT.size))
@@ -60,20 +62,23 @@ _watches = _Watches()
 
 
 class Loans:
-    """Of the buffer whose weights are in this file."""
+    """This class tracks the lent folders of the buffer whose weights are in `path`."""
 
     def __init__(self, path: Path) -> None:
         self._path = path
-        self._running: dict[Path, tuple[int | None, list[str]]] = {}  # watch, and small files
-        self._outlived: set[int | None] = set()  # the watches of ended ones that are still in use
-        self.has_lent_small_files = False  # for longer than their pin, so they must not change
+        # This maps each lent folder to its watch and its small files.
+        self._running: dict[Path, tuple[int | None, list[str]]] = {}
+        # These watch the ended loans that are still in use.
+        self._outlived: set[int | None] = set()
+        # If true, small files are in use beyond their pin, and so must not change.
+        self.has_lent_small_files = False
 
     @property
     def folders(self) -> list[Path]:
         return list(self._running)
 
     def begin(self, small_files: Collection[str]) -> Path:
-        """Raises OSError, as when a file has been deleted."""
+        """Makes and returns a folder of links. Raises OSError, as when a file has been deleted."""
         (folder := self._path.with_name(f"pin-{secrets.token_hex(8)}")).mkdir(0o750)
         try:
             (folder / WEIGHTS_FILE).hardlink_to(self._path)
@@ -86,7 +91,11 @@ class Loans:
         return folder
 
     def end(self, folder: Path, *, is_sound: bool) -> None:
-        """A sound one ends before its pin. Any other's reader knows that the bytes may change."""
+        """Deletes a lent folder, and protects any file that is still in use if the loan is sound.
+
+        A sound loan ends before its pin does. Any other loan's reader knows that the bytes may
+        change.
+        """
         watch, small_files = self._running.pop(folder)
         of_weights = _delete_watched(folder, watch, [WEIGHTS_FILE] if is_sound else [])
         of_small_files = _delete_watched(folder, watch, small_files if is_sound else [])
@@ -104,8 +113,11 @@ class Loans:
 
 
 def _delete_watched(folder: Path, watch: int | None, names: list[str]) -> set[int | None]:
-    """Returns watches that last while any of these files is in use. The folder's own `watch` lasts
-    for the others' users too, and for a process that is merely in it."""
+    """Deletes these files, and returns watches that last while any of them is in use.
+
+    The folder's own `watch` is only a fallback, since it also lasts for users of the other files,
+    and for a process whose working directory it is.
+    """
     if not names:
         return set()
     watches, aside = {watch}, folder.with_suffix(".ended")

@@ -1,8 +1,9 @@
-"""Puts a worker together: its parts, loops, routes and planned stop.
+"""This module assembles a worker: its components, loops, routes and graceful stop.
 
 `head_watcher.py` learns of a version, `swarm/` fetches its pieces, `building/` makes it in one of
-the `buffers.py`, and `serving/` lets rollouts read it. `replica.py` keeps it in step with the other
-hosts that serve its model. `engine_node.py` adds an inference engine, and `process.py` runs either.
+the `buffers.py`, and `serving/` lets rollouts read it. `replica.py` keeps the worker in step with
+the other hosts of its replica. `engine_node.py` adds an inference engine, and `process.py` runs
+either kind of worker.
 """
 
 import math
@@ -44,17 +45,18 @@ from weightrelay.worker.serving.admission import Admission, FixedAdmission
 from weightrelay.worker.serving.rollouts import Rollouts
 from weightrelay.worker.swarm.supply import Swarm
 
-_LAST_REPLIES_S = 3.0  # for clients to take the rollouts that a stop has cut short
+_LAST_REPLIES_S = 3.0  # Clients get this long to collect the rollouts that a stop has cut short.
 
 
 class Worker:
     def __init__(
         self, cluster: Cluster, node: WorkerNode, client: Client, version: int | None = None
     ) -> None:
-        """With a `version` it serves only that: it follows no head, and joins no mesh."""
+        """Makes a worker. With a `version`, it serves only that, and has no head and no peers."""
         self._is_live = version is None
         self.will_restart: Callable[[], bool] = lambda: False
-        self.why_unlisted: Callable[[], str | None] = lambda: None  # at the region's router
+        # This says why the region's router doesn't list this worker.
+        self.why_unlisted: Callable[[], str | None] = lambda: None
         settings, self._node, self._client = cluster.settings, node, client
         self._url = client.url(node.address)
         relays = Sources(
@@ -81,7 +83,8 @@ class Worker:
             self._builder = self._make_builder(settings)
             self.admission = Admission(self._watcher, self._buffers, self._builder, self.replica)
         else:
-            self._watcher.read = Read(version, math.inf, settings.lease_s)  # It never runs out.
+            # This lease never expires.
+            self._watcher.read = Read(version, math.inf, settings.lease_s)
             region = RegionRelays(client, node.region)
             self._builder = fixed = FixedBuilder(version, settings, region, self._buffers)
             self.admission = FixedAdmission(self._watcher, self._buffers, fixed, self.replica)
@@ -117,11 +120,11 @@ class Worker:
         )
 
     def start_from(self, checkpoint: Path) -> None:
-        """Before it runs. It is read only for what old buffers lack."""
+        """Sets a checkpoint to read for what old buffers lack. Call this before `run`."""
         self._buffers.checkpoint, self._buffers.is_resuming = checkpoint, True
 
     async def take_up_leftovers(self) -> None:
-        """Before it runs. Whatever else is in its shared memory is deleted."""
+        """Adopts old buffers, and deletes the rest of its shared memory. Call this before `run`."""
         await self._builder.take_up_leftovers()
 
     def notice_deletion(self) -> None:
@@ -132,12 +135,13 @@ class Worker:
         self._watcher.changes.announce()
 
     async def _build_until_closed(self) -> None:
-        """A new version would only cut short the rollouts that are being drained."""
+        """Builds until the stop, after which a new version would only cut draining rollouts."""
         is_closed = self._buffers.changes.until(lambda: self.admission.is_closed)
         await first_of(forever("build the head", self._builder.work_once), is_closed)
 
     async def drain(self) -> None:
-        """It feeds its peers to the end. Then it hangs up, and they pick others."""
+        """Drains the rollouts. The worker supplies its peers to the end, and they then pick
+        others."""
         self.admission.close()
         await self._drain_rollouts(self._stop_timeout_s)
         await self._open_requests.drain(_LAST_REPLIES_S)
@@ -211,7 +215,8 @@ class Worker:
         return web.Response(body=messages.encode(True))
 
     async def close(self) -> None:
-        if self._is_live and self.admission.is_closed:  # One that has failed ought to be missed.
+        # A worker that has failed says no goodbye, so that its absence is noticed.
+        if self._is_live and self.admission.is_closed:
             is_due_back = self.will_restart() or await has_broken_files(self._client)
             state = RESTARTING if is_due_back else "stopped"
             last = replace(self._condition(), state=state, reason=None)
@@ -219,7 +224,8 @@ class Worker:
 
     def _check_now(self) -> None:
         """Raises Stale if a rollout is sure to be refused."""
-        self.admission.check(now_s())  # Trouble with the buffers is the cause of any other.
+        # Check the buffers first, since their trouble causes any other.
+        self.admission.check(now_s())
         self.admission.check(now_s(), self.admission.programs.served_version())
 
     def _condition(self) -> Condition:

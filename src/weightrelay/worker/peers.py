@@ -1,8 +1,10 @@
-"""A worker's peers: a few that it picks from its relays' lists, and those that have picked it.
+"""This module manages a worker's peers: a few *picks* from its relays' lists, and its *callers*.
 
-Pieces flow one way on a subscription. So a worker that is picked subscribes back, and each pair of
-peers has two. A peer that fails is simply replaced: nobody has a place that others depend on.
-Peers hold the same part of the model. `protocol/reach.py` is about workers that nobody can dial.
+A caller is a peer that has picked this worker. Pieces flow one way on a subscription, so a worker
+that is picked subscribes back, and each pair of peers has two subscriptions. A peer that fails is
+simply replaced, since the mesh has no structure that depends on it.
+
+Peers hold the same part of the model. `protocol/reach.py` covers workers that accept no connection.
 """
 
 import asyncio
@@ -36,14 +38,14 @@ from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 from weightrelay.weights.parts import WHOLE, Part
 
 # The more peers a worker has, the sooner it gets each piece and the more copies it sends. The first
-# workers to start are on every list, so they would send most of them.
+# workers to start are on every list, so without a limit they would send most of the copies.
 _MOST_PEERS = 2 * PICKED_PEERS
-# A caller is a peer that has picked this worker. One more than the average is accepted, so that
-# newcomers find room, and one of this worker's own picks is then dropped.
+# One caller more than the average is accepted, so that new workers find room. One of this worker's
+# own picks is then dropped.
 _MOST_CALLERS = PICKED_PEERS + 1
 _MOST_SUBSCRIBERS = 32
-# A relay's lists may name mostly workers that pass nothing on. So stalls don't cost a worker its
-# last picks that have really delivered, until it has stalled many times with nothing from them.
+# A relay's lists may name mostly workers that pass nothing on. So a stalled worker keeps its last
+# picks that have really delivered, until it has stalled many times with nothing from them.
 _PROVEN_KEPT, _PROOF_STALLS = PICKED_PEERS - 1, 8
 
 
@@ -62,22 +64,25 @@ class Peers(Uploader):
     ) -> None:
         super().__init__(held, read)
         tag = 0 if part == WHOLE else 1 + zlib.crc32(str(part).encode())
-        # This is what it says on each new connection to a relay, and is kept up to date.
+        # The worker sends this on each new connection to a relay, and keeps it up to date.
         self.greeting = [Hello(address, tag, part.count if part.pattern is None else 0)]
         self._reach = Reach()
-        self._connections: set[object] = set()  # to its picks, when the reach was last reviewed
+        # These were the connections to its picks when reachability was last reviewed.
+        self._connections: set[object] = set()
         self._relays = relays
         self._scheduler = scheduler
         self._fetcher = fetcher
         self._subscriptions: dict[str, asyncio.Task[None]] = {}
-        self._picked: dict[str, str] = {}  # with the relay that listed each, oldest first
-        self._untried: dict[str, list[str]] = {}  # the rest of each relay's last list
+        # This maps each pick, oldest first, to the relay that listed it.
+        self._picked: dict[str, str] = {}
+        self._untried: dict[str, list[str]] = {}  # This is the rest of each relay's last list.
         self._addresses: dict[Subscriber, str] = {}
-        self._callers: dict[Subscriber, str] = {}  # those of them that have picked this worker
-        self._guests: dict[Subscriber, str] = {}  # those that say that they can't be dialled
-        self._replacing: set[str] = set()  # the relays whose next list is to replace a peer
+        self._callers: dict[Subscriber, str] = {}  # These subscribers have picked this worker.
+        self._guests: dict[Subscriber, str] = {}  # These say that they accept no connection.
+        self._replacing: set[str] = set()  # These relays' next lists are to replace a peer.
         self._stalls = 0
-        self._delivered_at: dict[str, int] = {}  # for each peer, by the count of stalls
+        # This is the count of stalls at each peer's last delivery.
+        self._delivered_at: dict[str, int] = {}
         self._losses = Notifier()
 
     @property
@@ -91,12 +96,15 @@ class Peers(Uploader):
         self._reach.review(now_s(), has_subscriber=bool(self._addresses))
         if self._reach.is_unreachable and not self.hello.is_unreachable:
             logger.info("no peer has connected to %s, so it feeds none", self.hello.address)
-            for address in list(self._picked):  # It was taking a place that a full peer could use.
+            for address in list(self._picked):  # Free places that two-way peers could use.
                 self._drop(address)
         self._update_greeting()
 
     def _update_greeting(self) -> None:
-        """A connection counts once it has lasted a tick, since a full peer hangs up at once."""
+        """Tells the relays if this worker's reachability, or its having a peer, has changed.
+
+        A connection counts once it has lasted a tick, since a peer with no room hangs up at once.
+        """
         former, self._connections = (
             self._connections,
             {*map(self._fetcher.connection_to, self._picked)},
@@ -116,7 +124,8 @@ class Peers(Uploader):
         await cancel(self._subscriptions.values())
 
     def report_stall(self, stalled: Stalled) -> None:
-        """Peers repeat their announcements. Relays answer with workers that have stalled too."""
+        """Reports a stall to every source. Peers then repeat their announcements, and relays answer
+        with a list of workers that have stalled too."""
         self._stalls += 1
         self._replacing.update(self._relays())
         for source in self._fetcher.sources:
@@ -127,7 +136,7 @@ class Peers(Uploader):
             self._delivered_at[source] = self._stalls
 
     def forget_deliveries(self) -> None:
-        """Any idle peer may then be replaced."""
+        """Forgets which peers have delivered, so that any idle peer may be replaced."""
         self._delivered_at.clear()
 
     def take_list(self, relay: str, peers: PeerList) -> None:
@@ -148,7 +157,8 @@ class Peers(Uploader):
         return address not in {*self._subscriptions, *self._relays(), self.hello.address}
 
     def _has_place_for(self, relay: str) -> bool:
-        """One place is kept for the other relays' lists, so a relay that lies can't fill all."""
+        """Returns whether to pick another peer from this relay's list. One place is kept for the
+        other relays' lists, so that a lying relay can't fill every place."""
         own = list(self._picked.values()).count(relay)
         places = min(self._reach.picks, _MOST_PEERS - len(self._callers))
         return len(self._picked) < places and own < PICKED_PEERS - (len(self._relays()) > 1)
@@ -161,7 +171,7 @@ class Peers(Uploader):
                 self._subscribe(address)
 
     def _drop_one(self, relay: str) -> None:
-        """Of the picks from that relay's lists, the oldest that is overdue, or else idle."""
+        """Drops the oldest pick from that relay's lists that is overdue, or else idle."""
         own = [address for address, lister in self._picked.items() if lister == relay]
         overdue = [it for it in own if self._scheduler.state_of(it) is State.OVERDUE]
         idle = [it for it in own if self._scheduler.state_of(it) is State.IDLE]
@@ -196,8 +206,11 @@ class Peers(Uploader):
         self._subscriptions[address].add_done_callback(on_end)
 
     def _is_new_to(self, subscriber: Subscriber, series: Series) -> bool:
-        """Not if the peer holds those items itself, which saves half of all announcements. The
-        end of a series is always announced, so that the peer forgets it."""
+        """Returns whether to announce a change, which is needless if the peer holds those items.
+
+        That saves half of all announcements. The end of a series is always announced, so that the
+        peer forgets the series.
+        """
         last = subscriber.announced.get(series)
         changed = self._held[series] ^ (unpack(last.held) if last else 0)
         address = self._addresses.get(subscriber, "")
@@ -208,23 +221,26 @@ class Peers(Uploader):
         if not isinstance(message, Hello) or subscriber in self._addresses:
             return
         if message.part_tag != self.hello.part_tag:
-            return  # It has nothing for this worker, and will replace it like any idle peer.
+            return  # That peer holds another part, and will replace this worker like any idle peer.
         self._addresses[subscriber] = address = message.address
         if message.is_unreachable:
             self._admit_guest(subscriber, message)
-        elif address in self._picked:  # It is subscribing back.
+        elif address in self._picked:  # The peer is subscribing back.
             return
         elif len(self._callers) >= _MOST_CALLERS:
             raise Declined("this worker has enough peers")
         else:
             self._callers[subscriber] = address
-        if self._is_stranger(address):  # A guest too, which may be mistaken.
+        if self._is_stranger(address):  # Try a guest too, since it may be reachable after all.
             self._subscribe(address)
         if self._picked and len(self._picked) + len(self._callers) > _MOST_PEERS:
             self._drop_one(statistics.mode(self._picked.values()))
 
     def _admit_guest(self, subscriber: Subscriber, hello: Hello) -> None:
-        """The share falls as more reachable workers are found, and then guests are shed."""
+        """Admits an unreachable worker as a guest, within this worker's share of the guests.
+
+        The share falls as more reachable workers are found, and surplus guests are then dropped.
+        """
         most = min(max(hello.most_guests, 1), MOST_GUESTS)
         if len(self._guests) > most + 1:  # The relays' counts may differ a little.
             self._subscribers[next(reversed(self._guests))].close()

@@ -1,7 +1,7 @@
-"""What a worker knows of its replica, and what it asks of the other hosts.
+"""This module holds what a worker knows of its replica, and sends requests to the other hosts.
 
-`protocol/replica.py` decides. `following.py` and `leading.py` keep the connections between the
-hosts, and bring this up to date.
+`protocol/replica.py` makes the decisions. `following.py` and `leading.py` keep the connections
+between the hosts, and keep this state up to date.
 """
 
 import asyncio
@@ -42,15 +42,15 @@ from weightrelay.worker.lease import FirstHostLease
 T = TypeVar("T")
 
 HEARTBEAT_S = 1.0
-SILENCE_S = 5.0  # after which a host counts as lost
+SILENCE_S = 5.0  # A host that is silent for this long counts as lost.
 _MAX_REPLY_BYTES = 64 << 20
 
 _packed = lru_cache(maxsize=2)(packing.pack)
 
 
 class Replica:
-    """Its changes are announced on the buffers' notifier, and those from other hosts on the head
-    watcher's too."""
+    """This is one host's view of its replica. Its changes are announced on the buffers' notifier,
+    and changes from other hosts on the head watcher's notifier too."""
 
     def __init__(
         self,
@@ -60,7 +60,7 @@ class Replica:
         buffers: Buffers,
         check_host: Callable[[], object],
     ) -> None:
-        """`check_host` raises Stale if this host would refuse, whatever the others hold."""
+        """Makes the view. `check_host` raises Stale if this host alone would refuse a rollout."""
         self._node, self._relays, self._client = node, relays, relays.client
         self._watcher, self._buffers, self._check_host = watcher, buffers, check_host
         self.name = node.replica or node.name
@@ -69,18 +69,23 @@ class Replica:
         self._listed_hosts: list[Host] = []
         self.agreement = Agreement(is_first=not self.is_split)
         self.lease = FirstHostLease(self.name, self.host, relays, watcher, buffers.changes)
-        self.first_host = None if self.is_split else self.host  # the last that it has known of
+        # This is the last first host that this host has known of.
+        self.first_host = None if self.is_split else self.host
         self.has_engine_rollouts: Callable[[], object] = bool
-        self.engine_trouble: Callable[[], str | None] = lambda: None  # on the first host
-        self.engine_failures = 0  # in a row, of this host's own
-        self._failed_at: int | None = None  # the newest version that it had when a build failed
+        # This is used on the first host.
+        self.engine_trouble: Callable[[], str | None] = lambda: None
+        self.engine_failures = 0  # This counts consecutive failures of this host's engine.
+        # This was the newest version held when a build last failed.
+        self._failed_at: int | None = None
         self._is_draining = False
-        self.misfit: str | None = None  # why it goes with none of the hosts that relays know
+        # This says why this host fits none of the hosts that the relays know.
+        self.misfit: str | None = None
         self.handover: Wait | None = None
         self.channels: dict[Host, Channel] = {}
         self._told_at_s = WeakKeyDictionary[Channel, float]()
         self.former = Recent[str, Host](MAX_PARTS)
-        self._absent: tuple[object, Wait | None] = None, None  # with what it was worked out from
+        # This caches `_absent_hosts`, together with its inputs.
+        self._absent: tuple[object, Wait | None] = None, None
 
     @property
     def is_first(self) -> bool:
@@ -92,11 +97,11 @@ class Replica:
 
     @property
     def hosts(self) -> list[Host]:
-        """This one, and on the first host the others that are connected, in order."""
+        """Returns this host and, on the first host, the other connected hosts in order."""
         return [self.host, *sorted(self.agreement.others, key=lambda it: (len(it.part), it.part))]
 
     async def drain(self, timeout_s: float) -> None:
-        """Before the worker stops. Rollouts that the first host has admitted may yet need it."""
+        """Waits, before a stop, until the first host's rollouts no longer need this host."""
         self._is_draining = True
         if self.first_host and not self.is_first:
             with contextlib.suppress(Stale, TimeoutError):
@@ -104,20 +109,20 @@ class Replica:
                     await self.ask(self.first_host, "/replica/idle", self.host, bool)
 
     async def until_unneeded(self, host: Host, timeout_s: float) -> None:
-        """On the first host: until no rollout needs that one, which makes the replica refuse."""
+        """Waits, on the first host, until the replica refuses rollouts and none needs `host`."""
 
         def is_idle() -> object:
             return self.wait() and not (self._buffers.rollouts or self.has_engine_rollouts())
 
         await self._buffers.changes.until(lambda: host not in self.hosts or is_idle(), timeout_s)
 
-    # What the builder asks.
+    # The builder calls these methods.
 
     def is_build_due(self) -> bool:
         return self._current().to_build(self.held()) is not None
 
     def choose(self, preferred: Entry) -> Entry | None:
-        """The version to build. Only on the first host is it sure to be the preferred one."""
+        """Returns the version to build. Only on the first host is that sure to be `preferred`."""
         chosen = self._current().choose(self.held(), preferred)
         self._buffers.changes.announce()
         return chosen
@@ -126,7 +131,7 @@ class Replica:
         return self.agreement.was_declined(version)
 
     async def until_recalled(self, entry: Entry) -> None:
-        """Until the first host wants an earlier version built before this one."""
+        """Waits until the first host wants an earlier version built before this one."""
 
         def is_recalled() -> object:
             due = self._current().to_build(self.held())
@@ -153,7 +158,7 @@ class Replica:
         await self._watcher.changes.until(lambda: self._current().has_given_up(entry, self.held()))
 
     async def may_restart(self, version: int) -> bool:
-        """Whether it is its engine's turn to restart. If no relay tells, it is."""
+        """Returns whether it is this engine's turn to restart, or True if no relay answers."""
         question = messages.encode(Restart(self.host.name, version))
         for relay in self._relays.addresses:
             with contextlib.suppress(WeightRelayError):
@@ -163,15 +168,15 @@ class Replica:
                 return messages.decode(reply, bool)
         return True
 
-    # What admission asks.
+    # Admission calls these methods.
 
     def lack(self) -> str | None:
-        """Why the other hosts can't serve the active version."""
+        """Returns why the other hosts can't serve the active version, or None if they can."""
         wait = self.wait()
         return wait.reason if wait else None
 
     def delay(self) -> str | None:
-        """How the other hosts keep this one from the head."""
+        """Returns how the other hosts keep this host from the head, or None if they don't."""
         wait = self._unconnected() or self.agreement.delay(self.held())
         return wait.reason if wait else None
 
@@ -185,7 +190,7 @@ class Replica:
         }
 
     async def ask_for_pin(self, exactly: tuple[int, str] | None) -> PinAnswer:
-        """Has the first host admit it. Raises Stale."""
+        """Asks the first host to admit a pin. Raises Stale if it refuses."""
         if wait := self._unconnected():
             raise Stale(wait.reason)
         assert self.first_host is not None
@@ -193,13 +198,16 @@ class Replica:
         return await self.ask(self.first_host, "/replica/pin", question, PinAnswer)
 
     async def pin_exactly(self, version: int, hash: str) -> Pin:
-        """For a rollout that the first host has admitted. It can overtake the order to swap."""
+        """Pins the version of a rollout that the first host has admitted.
+
+        The rollout can overtake the order to swap, so this waits if the version is only staged.
+        """
         buffers = self._buffers
 
         def is_staged() -> bool:
             return buffers.staged is not None and buffers.staged.version == version
 
-        patience_s = self._client.cluster.settings.lease_s  # as long as readers wait
+        patience_s = self._client.cluster.settings.lease_s  # Readers wait this long.
         await buffers.changes.until(lambda: self._unconnected() or not is_staged(), patience_s)
         if wait := self._unconnected():
             raise Stale(wait.reason)
@@ -208,8 +216,11 @@ class Replica:
         return pin
 
     async def ask(self, host: Host, path: str, question: object, kind: type[T]) -> T:
-        """A rollout or a load may take any time, so only the loss of that host ends the wait.
-        Raises Stale, with the host's name."""
+        """Sends a request to another host. A failure raises Stale, with that host's name.
+
+        There is no timeout, since a rollout or a load may take any time. Only the loss of the host
+        ends the wait.
+        """
         body = messages.encode(question)
         request = self._client.request(
             host.address,
@@ -231,7 +242,7 @@ class Replica:
         return next(host for host in hosts if host not in self.channels)
 
     def check_asker(self, first_host: Host) -> None:
-        """One that has been replaced, and has woken from a freeze, may no longer ask anything."""
+        """Refuses a request from a former first host, such as one that has woken from a freeze."""
         if self.is_first or self.first_host is None or first_host.name != self.first_host.name:
             raise Stale(f"{first_host.name} is not this replica's first host")
 
@@ -252,8 +263,11 @@ class Replica:
         return Wait.on(names, "not connected") if names else None
 
     def _is_given_up(self, link: Channel) -> bool:
-        """This host was frozen for so long that the other has left it, and may follow another. It
-        can't wait to hear so, since requests and old heartbeats may be read first."""
+        """Returns whether this host has been silent for so long that the other host has left it.
+
+        The other host may follow a new leader by now. This host can't wait to see the connection
+        close, since it may read requests and old heartbeats first.
+        """
         return now_s() - self._told_at_s.get(link, math.inf) > SILENCE_S
 
     def _unconnected(self) -> Wait | None:
@@ -266,11 +280,12 @@ class Replica:
 
     @property
     def is_whole(self) -> bool:
-        """As far as the first host can tell."""
+        """Returns whether every part has a host, as far as the first host can tell."""
         return self._absent_hosts() is None
 
     def _absent_hosts(self) -> Wait | None:
-        """Checking the parts against the layout takes too long to repeat for each rollout."""
+        """Returns the missing hosts. The result is cached, since checking the parts against the
+        layout takes too long to repeat for each rollout."""
         if not (self.is_first and (manifest := self._buffers.manifest)):
             return None
         others, former = list(self.agreement.others.values()), list(self.former.values())
@@ -282,7 +297,7 @@ class Replica:
             self._absent = inputs, (wait := absent(present, self.listed, former, manifest.layout))
         return wait
 
-    # This host's state.
+    # These methods describe this host's state.
 
     def _current(self) -> Agreement:
         self.agreement.note_log(self._watcher.state)

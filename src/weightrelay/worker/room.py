@@ -1,6 +1,6 @@
-"""Judges whether this host has the memory for a worker, and says what to change if it hasn't.
+"""This module checks that a host has the memory for a worker, and says what to change if not.
 
-The worker and `doctor` both go by the functions here, so that they can't disagree.
+The worker and `doctor` both use these functions, so that they can't disagree.
 """
 
 import asyncio
@@ -23,12 +23,13 @@ from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import Layout
 
 _LOOK_FOR_ROOM_S = 0.1
-_PROCESS_BYTES = 100_000_000  # that a worker needs, whatever the model's size
-PATCH_SHARE = 0.12  # of the weights. That holds a step in which 4.8% of BF16 weights change.
-_CACHE_SHARE = 0.025  # of the weights, for pieces
+_PROCESS_BYTES = 100_000_000  # A worker needs this much, whatever the model's size.
+PATCH_SHARE = 0.12  # This share of the weights holds a step in which 4.8% of BF16 weights change.
+_CACHE_SHARE = 0.025  # This share of the weights is for cached pieces.
 _COPYING_KINDS = ("sglang", "standin", "vllm")
 _DEV_SHM = Path("/dev/shm")
-_VLLM_QUEUES_BYTES = (160 + 240) << 20  # between its core and a rank, whatever the model's size
+# vLLM's queues between its core and a rank take this much, whatever the model's size.
+_VLLM_QUEUES_BYTES = (160 + 240) << 20
 
 header_of = lru_cache(maxsize=2)(encode_header)
 
@@ -46,7 +47,8 @@ class Room:
             raise NoSpace("raise the memory limit of this container or unit")
 
     async def wait_for(self, layout: Layout, reused_bytes: int, *, has_version: bool) -> None:
-        """Raises NoSpace, or BadConfig if a worker with no version could never have the room."""
+        """Waits for room for a buffer. Raises NoSpace, or BadConfig if a worker with no version
+        could never have the room."""
         await self._wait_for_shared_memory(layout, reused_bytes, has_version)
         if is_in_memory(self._folder):  # Pages of a disk can be dropped.
             self._check_memory_limits(layout, reused_bytes, has_version)
@@ -54,11 +56,11 @@ class Room:
     async def _wait_for_shared_memory(
         self, layout: Layout, reused_bytes: int, has_version: bool
     ) -> None:
-        """Readers take a moment to unmap a deleted buffer, be it this process's or the last's."""
+        """Waits for free shared memory, since readers take a moment to unmap a deleted buffer."""
         need_bytes, deadline_s = footprint_bytes(layout), now_s() + self._patience_s
         all_bytes = least_shared_bytes(need_bytes, is_single=self._is_single)
         is_too_small = space_in(self._folder).total_bytes < all_bytes
-        if is_too_small and not has_version:  # With a version, it serves on.
+        if is_too_small and not has_version:  # A worker with a version goes on serving.
             raise BadConfig(advice(self._folder, layout, is_single=self._is_single))
         while space_in(self._folder).free_bytes + reused_bytes < need_bytes:
             if is_too_small:
@@ -71,14 +73,14 @@ class Room:
             await asyncio.sleep(_LOOK_FOR_ROOM_S)
 
     def _check_memory_limits(self, layout: Layout, reused_bytes: int, has_version: bool) -> None:
-        """Beyond one of these no allocation fails. The kernel kills the worker instead."""
+        """Checks the cgroup limits, beyond which no allocation fails but the worker is killed."""
         need_bytes = footprint_bytes(layout)
         all_bytes = least_memory_bytes(self._folder, need_bytes, is_single=self._is_single)
         shared_bytes = least_shared_bytes(need_bytes, is_single=self._is_single)
         held = "a buffer and a patch" if self._is_single else "two buffers"
         for limit_bytes, used_bytes in memory_limits():
             limit = f"the memory limit of this container or unit, {limit_bytes // 10**6:,} MB,"
-            if limit_bytes < all_bytes:  # With a version, it serves on.
+            if limit_bytes < all_bytes:  # A worker with a version goes on serving.
                 raise (NoSpace if has_version else BadConfig)(
                     f"{limit} is too low for {held}: raise it to"
                     f" {math.ceil(all_bytes / 1e6):,} MB, and whatever the engine needs,"
@@ -130,9 +132,8 @@ def least_resident_bytes(buffer_bytes: int, *, is_single: bool) -> int:
 
 
 def lack_for_engine(cluster: Cluster, name: str, folder: Path, coming_bytes: int) -> str | None:
-    """Says so if the vLLM that this worker starts would find too little of /dev/shm, once buffers
-    have taken `coming_bytes` more in `folder`. That is no reason to refuse, since a vLLM with one
-    GPU needs none."""
+    """Returns a warning if this worker's vLLM would find too little of /dev/shm, once buffers have
+    taken `coming_bytes` more in `folder`. It is no error, since a vLLM with one GPU needs none."""
     engine = cluster.engine
     if not engine or engine.kind != "vllm" or not _DEV_SHM.is_dir():
         return None
@@ -162,7 +163,7 @@ def file_bytes(layout: Layout) -> int:
 
 
 def footprint_bytes(layout: Layout) -> int:
-    """What a buffer takes of shared memory, where each file fills whole pages."""
+    """Returns the shared memory that a buffer takes, where each file fills whole pages."""
     sizes_bytes = [file.size_bytes for file in layout.files.values()]
     sizes_bytes.append(file_bytes(layout))
     return sum(size + -size % mmap.PAGESIZE for size in sizes_bytes)

@@ -1,4 +1,4 @@
-"""When each stage of the last few versions ended, for the worker's reports."""
+"""This module records when each stage of the last few versions ended, for the worker's reports."""
 
 import contextlib
 from collections.abc import Iterator
@@ -23,31 +23,31 @@ class Timeline:
         return int(now_s() - self._connected_at_s)
 
     def mark_connected(self) -> None:
-        """The worker has joined, or is back after being cut off."""
+        """Records that the worker has joined, or is back after being cut off."""
         self._connected_at_s = now_s()
 
     def mark(self, version: int, stage: str) -> None:
-        """Only the first time counts: a version that is repaired is built and loaded again."""
+        """Records a stage's first end only, since a repaired version is built and loaded again."""
         self._of(version).setdefault(stage, now_s())
 
     def mark_received(self, version: int, sender: str) -> None:
-        """Here the last time counts, until the swap. What comes after that is only for peers."""
+        """Records a piece's arrival. Pieces that come after the swap are only for peers."""
         if "build" not in self._of(version):
             self.mark(version, "first")
             self._of(version)["receive"], self._senders[version] = now_s(), sender
 
     def has_received(self, version: int) -> bool:
-        """Whether any piece of it has come."""
+        """Returns whether any piece of the version has arrived."""
         return version in self._senders
 
     def since_s(self, version: int, stage: str) -> float:
-        """Returns exactly 0 for a stage that has not ended."""
+        """Returns the time since a stage ended, or exactly 0 if it has not ended."""
         ended_at_s = self._ended_at_s.get(version, {}).get(stage)
         return 0.0 if ended_at_s is None else now_s() - ended_at_s
 
     @contextlib.contextmanager
     def reporting(self, condition: Condition) -> Iterator[Report]:
-        """Only one relay is to count a version: the first that is told, unless it is gone."""
+        """Yields a report. Only the first relay to be told counts a version, unless it is down."""
         version, told_version = condition.version, self._told_version
         ago_s = {stage: now_s() - at_s for stage, at_s in self._ended_at_s.get(version, {}).items()}
         self._told_version = version

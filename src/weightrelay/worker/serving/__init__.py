@@ -1,1 +1,1 @@
-"""Admits rollouts, pins a version for each and tags it: with an engine, or without."""
+"""This package admits rollouts, and pins and tags a version for each, with or without an engine."""

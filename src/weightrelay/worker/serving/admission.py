@@ -1,6 +1,7 @@
-"""The one door through which every rollout comes, over HTTP or from a process on the host.
+"""This module admits or refuses every rollout, whether over HTTP or from a process on the host.
 
-A replica's door is on its first host. The others refuse what they can tell it would, and ask it.
+In a replica, the first host decides. The other hosts refuse what they can tell that the first host
+would refuse, and ask it about the rest.
 """
 
 import contextlib
@@ -48,13 +49,15 @@ class Admission:
         self.until_openable, self.notice_deletion = buffers.until_openable, buffers.notice_deletion
         self.is_closed = False
         self.programs = Programs(self.confirm, buffers)
-        # An engine lags the buffers, and must not serve less than a pin has had. See `Loader`.
+        # An engine lags the buffers, and must not serve an older version than a pin has. See
+        # `Loader`.
         self.newest_pinned = 0
         self.wait_for_engine: Callable[[float], Awaitable[bool]] | None = None
-        self.why_skipped: Callable[[], str | None] = lambda: None  # the active version
+        # This says why the engine skips the active version, if it does.
+        self.why_skipped: Callable[[], str | None] = lambda: None
 
     def close(self) -> None:
-        """For good: the worker is stopping."""
+        """Refuses all further rollouts, because the worker is stopping."""
         self.is_closed = True
         self._buffers.changes.announce()
 
@@ -91,8 +94,11 @@ class Admission:
         return pin
 
     async def admit_exactly(self, version: int, hash: str) -> Pin:
-        """It is a new rollout like any other, unless it is a later stage of one that still has its
-        pin on the first host. A new one can pass for that, so both must be fresh."""
+        """Admits a pin on a named version.
+
+        It is a new rollout like any other, unless it is a later stage of a rollout that still has
+        its pin on the first host. A new rollout can pass for such a stage, so both must be fresh.
+        """
         self._check_has_readers()
         arrived_at_s, manifest = now_s(), self._offered
         if self.replica.is_first:
@@ -110,7 +116,7 @@ class Admission:
         return await self.replica.pin_exactly(version, hash)
 
     async def answer(self, asked: PinQuestion) -> PinAnswer:
-        """On the first host, for a reader on another."""
+        """Admits, on the first host, a pin for a reader on another host."""
         if not self.replica.is_first or asked.host not in self.replica.hosts:
             raise Stale(f"{asked.host.name} has no part in its replica")
         if asked.exactly and self._is_running(*asked.exactly, here=False):
@@ -120,8 +126,11 @@ class Admission:
             return PinAnswer(pin.version, pin.hash, is_new=True)
 
     def _is_running(self, version: int, hash: str, *, here: bool) -> bool:
-        """Whether a rollout on that version still has a pin on this first host. For another pin
-        `here`, an exact one doesn't count, or a chain of them could keep a replaced version."""
+        """Returns whether a rollout on that version still has a pin on this first host.
+
+        If the new pin is `here`, exact pins don't count, or a chain of them could keep a replaced
+        version for ever.
+        """
         firsts = (pin for pin in self._buffers.rollouts if not (here and pin.is_exact))
         return any((pin.version, pin.hash) == (version, hash) for pin in firsts)
 
@@ -133,7 +142,7 @@ class Admission:
             self.check_wanted(wanted, answer.version)
             if answer.version < wanted.least:
                 raise Stale(f"its replica serves version {answer.version}, and not {wanted.least}")
-            # An older one has been overtaken by a swap, unless it is the first host's fallback.
+            # An older answer was overtaken by a swap, unless it is the first host's fallback.
             if self._buffers.version <= answer.version or answer == last:
                 return await self.replica.pin_exactly(answer.version, answer.hash)
             last = answer
@@ -143,9 +152,10 @@ class Admission:
         wanted.check_not_passed(version)
 
     async def until_version(self, wanted: Wanted, wait_s: float) -> None:
-        """Raises Stale unless the buffers come to have the least that is wanted, or a later one."""
+        """Waits until the buffers have the least wanted version or a later one, or raises Stale."""
         buffers, version = self._buffers, wanted.least
-        offered = self._offered if self.replica.is_first else None  # The others must ask it.
+        # Other hosts must ask the first.
+        offered = self._offered if self.replica.is_first else None
         self.check_wanted(wanted, offered.version if offered else 0)
         if buffers.version < version:
             self.check(now_s())
@@ -162,12 +172,12 @@ class Admission:
             await self._watcher.refresh(arrived_at_s, patience_s)
 
     async def _confirm_fresh(self, arrived_at_s: float, version: int) -> None:
-        """The same for a rollout that is running, which a drain or a handover waits for."""
+        """Does what `confirm` does, for a running rollout that a drain or a handover waits for."""
         while (patience_s := self._check_fresh(arrived_at_s, version)) is not None:
             await self._watcher.refresh(arrived_at_s, patience_s)
 
     async def check_ready(self, version: int | None = None) -> None:
-        """Raises Stale unless a rollout would be admitted. Those who ask can't wait as long."""
+        """Raises Stale unless a rollout would be admitted. Probes wait less long than rollouts."""
         arrived_at_s = now_s()
         if (patience_s := self.check(arrived_at_s, version)) is not None:
             await self._watcher.refresh(arrived_at_s, min(patience_s, _PROBE_PATIENCE_S))
@@ -175,14 +185,14 @@ class Admission:
                 raise Stale(f"perhaps too far behind, and can't tell: {self._watcher.trouble}")
 
     def check(self, arrived_at_s: float, version: int | None = None) -> float | None:
-        """Raises Stale, or admits with None, or says how long to wait for a newer read."""
+        """Raises Stale, or returns None to admit, or returns how long to wait for a newer read."""
         patience_s = self.check_host(arrived_at_s, version)
         if lack := self.replica.lack():
             raise Stale(lack)
         return patience_s
 
     def check_host(self, arrived_at_s: float, version: int | None = None) -> float | None:
-        """The same, whatever the replica's other hosts hold."""
+        """Does what `check` does, but ignores what the replica's other hosts hold."""
         self._check_open()
         return self._check_fresh(arrived_at_s, version)
 
@@ -194,7 +204,7 @@ class Admission:
             raise Stale(f"starting: {self._watcher.trouble}")
         age_s, version = now - read.asked_at_s, version or self._buffers.version
         verdict = judge(read, version, arrived_at_s, now)
-        if verdict is Verdict.CUT_OFF:  # First, since a cut also keeps a build from finishing.
+        if verdict is Verdict.CUT_OFF:  # This comes first, since being cut off also blocks a build.
             cut_off = f"cut off from the head for {age_s:.0f} s: {self._watcher.trouble}"
             raise Stale(cut_off if manifest else f"starting: {cut_off}")
         if manifest is None:
@@ -218,13 +228,13 @@ class Admission:
 
     def _check_sound(self, trouble: str) -> None:
         version = self._buffers.version
-        # Deleted files cost no rollout. But readers need them, so a repair that fails must show.
+        # Deleted files fail no rollout. But readers need them, so a failed repair must show.
         if self._buffers.is_rotten or (self._buffers.damaged and self._builder.trouble):
             raise Stale(f"version {version} was damaged in memory: repairing it{trouble}")
 
 
 class FixedAdmission(Admission):
-    """Of `worker --version`. Its version is never too old, but only for those who name it."""
+    """This is for `worker --version`. Its version is never stale, but a request must name it."""
 
     def __init__(
         self, watcher: HeadWatcher, buffers: Buffers, builder: FixedBuilder, replica: Replica

@@ -1,7 +1,8 @@
-"""Admits each request, and gives it a turn in the least busy of the host's engines.
+"""This module admits each request, and gives it a turn in the least busy of the host's engines.
 
-No client may see a step back. So a request waits for the newest version that any engine has loaded,
-and for the newest that a reader has pinned, since the buffers may be ahead of the engines.
+No client may see the version go backwards. So a request waits for the newest version that any
+engine has loaded, and for the newest that a reader has pinned, since the buffers may be ahead of
+the engines.
 """
 
 import contextlib
@@ -22,7 +23,8 @@ from weightrelay.worker.serving.sharing import Sharing
 from weightrelay.worker.serving.turns import UNBOUNDED, Demand, Turn
 from weightrelay.worker.serving.wanted import ANY, Wanted
 
-_FEW_REQUESTS = 32  # An engine runs so many in one batch, so they never wait for another engine.
+# An engine runs this many in one batch, so below that no request waits for another engine.
+_FEW_REQUESTS = 32
 
 
 class Dispatcher:
@@ -41,7 +43,7 @@ class Dispatcher:
         self.sharing = Sharing(self.loaders, drain_s, watcher, buffers)
         self._settings, self._admission, self._replica = settings, admission, admission.replica
         self._watcher, self._buffers, self._changes = watcher, buffers, buffers.changes
-        self._waiting_count = 0  # of requests
+        self._waiting_count = 0  # This counts the waiting requests.
         buffers.on_condemned = self._note_rot
         # Only a host with one engine has readers, or is part of a replica.
         self._first = first = self.loaders[0]
@@ -52,7 +54,7 @@ class Dispatcher:
 
     @property
     def foremost(self) -> Loader:
-        """The engine that speaks for the host: a sound one with the newest version, if any."""
+        """Returns the engine that represents the host: a healthy one with the newest version."""
         return max(self.loaders, key=lambda it: (it.version, not it.trouble, not it.is_doubted))
 
     @property
@@ -72,7 +74,8 @@ class Dispatcher:
             first = self._replica.first_host
             where = f", {first.name} at {first.address}" if first else ""
             raise Stale(f"this host has a later stage: ask its replica's first host{where}")
-        self._admission.check(arrived_at_s)  # Trouble with the buffers is the cause of any other.
+        # Check the buffers first, since their trouble causes any other.
+        self._admission.check(arrived_at_s)
         version = self.version
         if all(self.why_out(it, version) for it in self.loaders):
             raise Stale(self._say_which(self.foremost, self.why_out(self.foremost, version)))
@@ -148,9 +151,9 @@ class Dispatcher:
     ) -> Loader | None:
         """Returns the engine that should take a request now, if any can.
 
-        Engines end their swaps at different times. The first to open takes only its share of the
-        requests, or it would queue them all while the others were idle a moment later. An
-        engine that may be frozen takes none while another is about to open.
+        Engines end their swaps at different times. The first to reopen takes only its share of the
+        requests, or it would queue them all while the others were idle a moment later. An engine
+        that may be frozen takes none while another engine is about to reopen.
         """
         least = max(min_version, self.version)
         sound = [it for it in self.loaders if not self.why_out(it, least)] or self.loaders
@@ -186,8 +189,10 @@ class Dispatcher:
             loader.note_rot(buffer, manifest)
 
     async def _delay_pin(self, arrived_at_s: float) -> bool:
-        """Has a reader's pin wait for the engine's check, and returns whether it had to. One pin on
-        a version that the engine skips would stop all its requests until the next."""
+        """Makes a reader's pin wait for the engine's check, and returns whether it had to wait.
+
+        One pin on a version that the engine skips would stop all requests until the next version.
+        """
 
         def is_checking() -> bool:
             has_ended = self._first.traffic.failure or self._admission.is_closed
@@ -196,7 +201,7 @@ class Dispatcher:
         if not is_checking():
             return False
         assert self._watcher.read is not None
-        patience_s = arrived_at_s + self._watcher.read.lease_s - now_s()  # as long as readers wait
+        patience_s = arrived_at_s + self._watcher.read.lease_s - now_s()  # Readers wait this long.
         if not await self._changes.until(lambda: not is_checking(), patience_s):
             raise Stale(f"the engine is still checking version {self._buffers.version}")
         return True

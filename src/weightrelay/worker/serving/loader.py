@@ -1,8 +1,8 @@
-"""Keeps one engine on the newest verified version.
+"""This module keeps one engine on the newest verified version.
 
-A swap goes: check the version (`preflight`), drain the requests (`traffic`), load, and open the
-door again. Whenever the engine may hold anything else than a whole verified version, it gets no
-request, and the loop tries until a load has succeeded.
+A swap checks the version (`preflight`), drains the requests (`traffic`), loads the version, and
+admits requests again. Whenever the engine may hold anything other than a whole verified version, it
+gets no request, and the loop retries until a load has succeeded.
 
 On a replica of several hosts only the first runs this loop, and a load covers them all (`stages`).
 """
@@ -36,13 +36,14 @@ from weightrelay.worker.serving.traffic import Traffic
 from weightrelay.worker.single_buffer import SingleBuffer
 
 _ASK_EVERY_S = 1.0
-_ANSWER_S = 15.0  # for `holds`: a busy engine is slow, and a false alarm cuts every rollout
+# The timeout for `holds` is long, as a busy engine is slow and a false alarm cuts every rollout.
+_ANSWER_S = 15.0
 _RETRY_S, _LONGEST_RETRY_S = 0.25, 10.0
 
 
 @dataclass
 class _Held:
-    """A load, and what hangs on it."""
+    """This is a load, with its pin and its state."""
 
     load: Load
     pin: Pin
@@ -61,7 +62,7 @@ class Loader:
         buffers: Buffers,
     ) -> None:
         self.engine = engine
-        self.number: int | None = None  # among the engines of a host that has several
+        self.number: int | None = None  # This is set on a host that has several engines.
         self._settings = settings
         self._replica = admission.replica
         self._watcher = watcher
@@ -70,18 +71,20 @@ class Loader:
         self.deadlines = Deadlines(drain_s, watcher, buffers)
         self.traffic = Traffic(engine, admission, self.deadlines, buffers.changes)
         self.patching = Patching(engine, buffers)
-        self.may_pin: Callable[[], bool] = lambda: True  # as far as the host's other engines go
+        # This says whether the host's other engines allow a pin.
+        self.may_pin: Callable[[], bool] = lambda: True
         self.preflight = Preflight(
             engine, self.patching, buffers, settings.load_timeout_s, self._replica, self._can_pin
         )
-        self._held: _Held | None = None  # from the start of its load until the next one's
+        self._held: _Held | None = None  # This lasts from the start of a load until the next load.
         self._loaded_from = WeakKeyDictionary[Buffer, Manifest]()
         self._stalling = engine if isinstance(engine, StallingEngine) else None
-        self._asked_at_s = math.inf  # while the engine has yet to say whether it holds its load
-        self._is_skipping = False  # It leaves the buffer to the builder.
+        # This is when `holds` was asked, if the engine has yet to answer.
+        self._asked_at_s = math.inf
+        self._is_skipping = False  # If true, the loader leaves the buffer to the builder.
         self._loaded_at_s = self._rejected_at_s = math.inf
-        self._failed_version: int | None = None  # since the last load that succeeded
-        self.last: Load | None = None  # the latest that succeeded
+        self._failed_version: int | None = None  # This is cleared by a load that succeeds.
+        self.last: Load | None = None  # This is the latest load that succeeded.
         self.swap_pause_s = 0.0
 
     @property
@@ -102,13 +105,13 @@ class Loader:
 
     @property
     def is_doubted(self) -> bool:
-        """Whether the engine shows the first signs of being dead or frozen."""
+        """Returns whether the engine shows the first signs of being dead or frozen."""
         return self.traffic.is_suspect or now_s() - self._asked_at_s > _ASK_EVERY_S
 
     @property
     def done_at_s(self) -> float:
-        """When the engine loaded or skipped the buffers' version, or failed to load it in a way
-        that the next version may cure. It is infinite until then."""
+        """Returns when the engine loaded or skipped the buffers' version, or failed to load it in a
+        way that the next version may cure. Until then it returns infinity."""
         if self.traffic.failure:
             return self._rejected_at_s if self.has_failed_version else math.inf
         if self.version == self._buffers.version:
@@ -117,7 +120,7 @@ class Loader:
 
     @property
     def has_failed_version(self) -> bool:
-        """Whether the engine is out since it failed to load the buffers' version."""
+        """Returns whether the engine is down because it failed to load the buffers' version."""
         return bool(self.traffic.failure) and self._failed_version == self._buffers.version
 
     def skips(self, version: int) -> str | None:
@@ -150,7 +153,8 @@ class Loader:
             self._fail(f"the engine could not load version {self._held.load.version}: {OVERTAKEN}")
 
     def note_rot(self, buffer: Buffer, manifest: Manifest | None) -> None:
-        """Nothing tells whether an engine took its copy before the damage or after."""
+        """Cuts the requests and voids the load that came from a corrupt buffer. Nothing can show
+        whether the engine took its copy before the damage or after."""
         if manifest and manifest is self._loaded_from.get(buffer):
             for turn in self.traffic.turns:
                 turn.unsound |= turn.has_used(manifest.version)
@@ -188,7 +192,8 @@ class Loader:
 
     @contextlib.contextmanager
     def _refusing_on_error(self, held: _Held) -> Iterator[None]:
-        """`run` will start again, and meanwhile no rollout may go on without the pin."""
+        """Refuses rollouts after an error, since none may run without the pin until `run`
+        restarts."""
         try:
             yield
         except Exception as error:
@@ -200,7 +205,8 @@ class Loader:
 
     async def _pin_newest(self) -> _Held:
         buffers, head, preflight = self._buffers, self._watcher.version, self.preflight
-        if not (buffers.is_single and preflight.approved):  # That pin holds the builder up.
+        # Don't wait for the builder if the approved pin is blocking it.
+        if not (buffers.is_single and preflight.approved):
             await self._changes.until(lambda: buffers.version >= head, self.deadlines.catch_up_s())
         while True:
             await self._changes.until(lambda: self._can_pin() and not preflight.is_pending)
@@ -215,7 +221,7 @@ class Loader:
                 load = replace(load, follows=self.last.token)
             self._loaded_from[pin.buffer] = pin.manifest
             self._held = _Held(load, pin, Stages(self.engine, self.patching, self._replica, load))
-        except OSError:  # Nothing else would ever release it.
+        except OSError:  # Nothing else would ever release the pin.
             pin.release()
             raise
         return self._held
@@ -229,16 +235,16 @@ class Loader:
 
     async def _load(self, held: _Held) -> bool:
         traffic = self.traffic
-        if not held.load.follows:  # It need not be the version that the drain was for.
+        if not held.load.follows:  # This may not be the version that the drain was for.
             await traffic.end_every_turn()
         load, began_s = held.load, now_s()
         self._watcher.timeline.mark(load.version, "finish")
         try:
             async with asyncio.timeout(self._settings.load_timeout_s):
                 await held.stages.load()
-        except Exception as error:  # An engine's bug must not end the worker, which feeds others.
+        except Exception as error:  # An engine's bug must not end the worker, which supplies peers.
             if self._failed_version != load.version:
-                # An engine that fails on every version is broken, and no later one would help it.
+                # An engine that fails on every version is broken, and no later version would help.
                 blames_version = isinstance(error, BadWeights) or not traffic.failure
                 self._failed_version = load.version
                 self._rejected_at_s = now_s() if blames_version else math.inf
@@ -271,12 +277,13 @@ class Loader:
             held.pin.release()
         self.preflight.begin(held.pin)
         self._changes.announce()
-        # Those who waited take their turns, even if a newer version is here.
+        # Let the waiting requests begin, even if a newer version is here.
         await asyncio.sleep(0)
 
         def is_over() -> object:
             blocks_repair = self._buffers.damaged and held.pin in self._buffers.standby_pins
-            # Its replacement has the same version, and the next one will need the room.
+            # A deleted buffer's replacement has the same version, and the next version needs the
+            # memory.
             maps_deleted = self.engine.maps_buffer and held.pin.buffer.is_deleted
             return self.preflight.approved or traffic.failure or blocks_repair or maps_deleted
 
@@ -286,11 +293,12 @@ class Loader:
                 await self._drain()
                 if not await self._skip_to_newer() or is_over():
                     break
-                traffic.reopen()  # The newer version is refused or slow, and the other is gone.
+                # The newer version is refused or slow, and the approved one is gone.
+                traffic.reopen()
             is_drained.set()
             self._changes.announce()
 
-        # The watch has the last word, or an engine that froze in the drain would go unreported.
+        # The watch ends last, or an engine that froze during the drain would go unreported.
         is_drained = asyncio.Event()
         watch = first_of(self._watch(held, is_drained), self._until_failure())
         await gather_or_cancel(serve_and_drain(), watch)
@@ -310,8 +318,8 @@ class Loader:
         self.deadlines.pinned_drain_s = now_s() - began_s if self.engine.maps_buffer else 0.0
 
     async def _skip_to_newer(self) -> bool:
-        """Gives the only buffer to a version that came during the drain, if that would be late
-        behind a slow load. Returns whether it has, once the engine has checked what is there."""
+        """Gives the only buffer to a version that came during the drain, if that version would be
+        late behind a slow load. Returns whether it did, once the engine has checked the buffer."""
         buffers, preflight, coming = self._buffers, self.preflight, self.preflight.approved
         is_sparse = isinstance(buffers, SingleBuffer) and buffers.is_head_sparse()
         if not (coming and is_sparse) or buffers.damaged or self.traffic.failure:
@@ -334,7 +342,8 @@ class Loader:
         return True
 
     async def _watch(self, held: _Held, is_drained: asyncio.Event) -> None:
-        """Ends once the engine has lost its load, or has said after the drain that it has not."""
+        """Polls the engine until it has lost its load, or has confirmed the load after the
+        drain."""
         load, traffic, is_last = held.load, self.traffic, False
         while not is_last:
             await self._changes.until(
@@ -351,7 +360,8 @@ class Loader:
                 why = describe(error)
             finally:
                 was_doubted, self._asked_at_s = self.is_doubted, math.inf
-                if was_doubted and self.number is not None:  # Requests may have been kept from it.
+                # Requests may have been kept from this engine.
+                if was_doubted and self.number is not None:
                     self._changes.announce()
             self._fail(f"the engine has lost version {load.version}, and is loading again: {why}")
             return

@@ -1,4 +1,4 @@
-"""Hands a pinned version to this host's engine, to check or to load."""
+"""This module hands a pinned version to this host's engine, to check or to load."""
 
 import asyncio
 import secrets
@@ -30,7 +30,8 @@ def is_void(pin: Pin) -> bool:
 
 async def make_ready(engine: Engine, load: Load) -> None:
     """Waits until the engine may be given this load."""
-    await in_thread(None, load.undo_writes)  # Or they would hide this version's bits.
+    # An engine's earlier writes would hide this version's bytes.
+    await in_thread(None, load.undo_writes)
     if not (load.patch and getattr(engine, "awaits_data", False)):
         await load.until_written()
 
@@ -38,7 +39,7 @@ async def make_ready(engine: Engine, load: Load) -> None:
 async def objection_of(
     engine: Engine, pin: Pin, timeout_s: float, make_load: Callable[[Pin], Load]
 ) -> str | None:
-    """Why the version won't load, if the engine can tell."""
+    """Returns why the version won't load, if the engine can tell."""
     try:
         check_takes(engine, pin.buffer.layout)
         async with asyncio.timeout(timeout_s):
@@ -49,7 +50,7 @@ async def objection_of(
         return " ".join(str(error).split())[:500]
     except TimeoutError:  # The engine may hang, or this worker may have been frozen.
         logger.warning("the engine has not checked version %d in time", pin.version)
-    except Exception:  # An engine's bug must not end the worker, which feeds others.
+    except Exception:  # An engine's bug must not end the worker, which supplies peers.
         if pin.buffer.look_for_files() and not is_void(pin):
             logger.exception("the engine could not check version %d", pin.version)
     return None
@@ -78,13 +79,13 @@ def load_of(pin: Pin) -> Load:
 
 
 def is_like(load: Load, pin: Pin) -> bool:
-    """Whether they differ only in their tensors' values. Other files may mean another tokenizer,
-    and either difference may make an engine restart."""
+    """Returns whether two versions differ only in their tensors' values. Different small files may
+    mean another tokenizer, and different files or layouts may make an engine restart."""
     manifest = pin.manifest
     return (manifest.layout.weights, _hash_files(manifest)) == (load.model_layout, load.files_hash)
 
 
 def _hash_files(manifest: Manifest) -> str:
-    """The files' chunks follow those of the weights."""
+    """Hashes a version's small files, whose chunks follow those of the weights."""
     hashes = manifest.chunk_hashes[manifest.layout.weights.chunk_count * HASH_BYTES :]
     return blake3("\n".join(manifest.layout.files).encode() + hashes).hexdigest(16)

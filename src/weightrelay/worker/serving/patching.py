@@ -1,10 +1,10 @@
-"""Gives an engine its loads, each with a patch if the engine can take one.
+"""This module gives an engine its loads, each with a patch if the engine can take one.
 
 A patch changes only what differs from its base, so it would keep any damage that the engine holds.
 It is therefore offered only if the engine's last load was of that base and succeeded, and nothing
 has cast doubt on that load since.
 
-The next delta can't be proved while the last patch is kept. So that patch is dropped as soon as
+The next delta can't be proved while the last patch is kept. So the last patch is dropped as soon as
 none of the host's engines may still take it.
 """
 
@@ -17,37 +17,39 @@ from weightrelay.worker.engine import Engine, Load, PatchFile, PatchingEngine, c
 from weightrelay.worker.serving.loads import load_of, make_ready, objection_of
 from weightrelay.worker.single_buffer import SingleBuffer
 
-_STAGING_S = 10.0  # for which a complete patch waits until the engine has staged it
+_STAGING_S = 10.0  # A complete patch waits this long for the engine to stage it.
 
 
 class Patching:
     def __init__(self, engine: Engine, buffers: Buffers) -> None:
         self._engine, self._buffers, self._changes = engine, buffers, buffers.changes
         self._patches = buffers.patches if isinstance(buffers, SingleBuffer) else None
-        self._held_hash: str | None = None  # of the engine's weights, unless they are in doubt
-        self._rot_count = 0  # of the buffer, when the last load began
+        # This is the hash of the engine's weights, or None if they are in doubt.
+        self._held_hash: str | None = None
+        self._rot_count = 0  # This was the buffer's count when the last load began.
         self._staging: PatchFile | None = None
         self._staged: PatchFile | None = None
-        self._given: PatchFile | None = None  # with the last load
-        self._is_taking = False  # The engine is loading that patch, and is not late.
-        self._has_declined = False  # the last patch that it was given
+        self._given: PatchFile | None = None  # This patch came with the last load.
+        self._is_taking = False  # If true, the engine is loading that patch, and is not late.
+        self._has_declined = False  # If true, the engine made a full load despite its last patch.
         self._why_no_base = "it is the engine's first"
-        self.of_host = [self]  # one for each engine
-        self.last_load: str | None = None  # for `status`
+        self.of_host = [self]  # This has an element for each of the host's engines.
+        self.last_load: str | None = None  # This is for `status`.
 
     def doubt(self) -> None:
-        """The engine has failed, so its next load is a full one."""
+        """Records that the engine has failed, so that its next load is a full load."""
         if self._held_hash:
             self._held_hash, self._why_no_base = None, "the engine had failed"
             self._drop_if_spent()
 
     def stop_keeping_patch(self) -> None:
-        """Lets the patch go although the engine may be loading it, since that load may hang."""
+        """Lets the patch be dropped although the engine may be loading it, as that load may
+        hang."""
         self._is_taking = False
         self._drop_if_spent()
 
     def expects_patch(self, version_hash: str) -> bool:
-        """Returns whether the engine will be offered a patch, and took the last that it was."""
+        """Returns whether the engine will be offered a patch, and took the last patch offered."""
         takes_patches = isinstance(self._engine, PatchingEngine) and not self._has_declined
         return takes_patches and self._offer(version_hash) is not None
 
@@ -81,7 +83,8 @@ class Patching:
         self.last_load = f"full: {why}" if said.startswith("full") and not patch else said
 
     async def stage_next(self) -> None:
-        """Waits for a patch that the engine has yet to stage, and has it read that as it grows."""
+        """Waits for a patch that the engine has yet to stage, and has the engine read it as it
+        grows."""
         engine = self._engine
         await self._changes.until(
             lambda: (
@@ -99,7 +102,7 @@ class Patching:
     async def _stage(self, engine: PatchingEngine, patch: PatchFile) -> None:
         try:
             await engine.stage(patch)
-        except Exception as error:  # An engine's bug must not end the worker, which feeds others.
+        except Exception as error:  # An engine's bug must not end the worker, which supplies peers.
             logger.warning("the engine could not stage a patch: %s", describe(error))
         self._staged = patch
 
@@ -107,7 +110,7 @@ class Patching:
         await self._changes.until(lambda: self._usable() is not patch)
 
     def _drop_if_spent(self) -> None:
-        """Drops the patch only after its swap, because the builder needs it until then."""
+        """Drops the patch once no engine may take it, and the builder has swapped to it."""
         patches, buffers = self._patches, self._buffers
         if not (patches and (proof := patches.proof) and proof.gives):
             return

@@ -1,10 +1,13 @@
-"""An engine that spans a replica: how the first host loads the engines of the others.
+"""This module loads an engine that spans a replica, under the control of the first host.
 
-Each host's engine holds one *stage*, and they must all hold one version. So a load has three steps.
-Every other host finds the version by its hash and gives its part to its engine. Then the first
-host's engine loads. Then every other host confirms that its copy has stayed whole, and that its
-engine has that load. Only then does the load count. A host that has restarted, or has been told of
-another load since, can't confirm.
+Each host's engine holds one *stage*, and they must all hold one version. So a load has three steps:
+
+1. Every other host finds the version by its hash, and gives its part to its engine.
+2. The first host's engine loads.
+3. Every other host confirms that its copy has stayed intact, and that its engine has that load.
+
+Only then does the load count. A host that has restarted, or has been told of another load since,
+can't confirm.
 """
 
 import asyncio
@@ -29,7 +32,7 @@ from weightrelay.worker.serving.patching import Patching
 
 
 class _Call(msgspec.Struct, frozen=True, array_like=True):
-    """From the first host to another, about one load."""
+    """This is a request from the first host to another host, about one load."""
 
     first_host: Host
     token: str
@@ -39,8 +42,8 @@ class _Call(msgspec.Struct, frozen=True, array_like=True):
 
 
 async def objection_of_others(replica: Replica, pin: Pin) -> str | None:
-    """Why another host's engine won't load its part. One that is lost has no objection, since
-    no load can count without it."""
+    """Returns why another host's engine won't load its part, or None. A lost host has no objection,
+    since no load can count without it."""
     own, *others = replica.hosts
     with contextlib.suppress(Stale):
         answers = await _call(replica, others, "check", _Call(own, "", pin.version, pin.hash))
@@ -61,7 +64,7 @@ async def _call(replica: Replica, hosts: list[Host], step: str, call: _Call) -> 
 
 
 class Stages:
-    """The first host's side, for one load. With no other hosts it only passes calls on."""
+    """This is the first host's side of one load. With no other hosts it only forwards calls."""
 
     def __init__(self, engine: Engine, patching: Patching, replica: Replica, load: Load) -> None:
         self._engine, self._patching, self._replica = engine, patching, replica
@@ -78,13 +81,14 @@ class Stages:
     async def _load_own(self) -> None:
         try:
             await self._patching.give(self._load)
-        except BaseException:  # One that hangs is cancelled.
+        except BaseException:  # A load that hangs is cancelled, and counts too.
             self._replica.engine_failures += 1
             raise
         self._replica.engine_failures = 0
 
     async def hold(self) -> bool:
-        """The others come first, since the failure of one shows on this host too."""
+        """Returns whether every stage has the load. The other hosts are asked first, since their
+        failure would also show as a failure of this host."""
         await self._call_others("holds")
         is_same_replica = self._replica.is_first and self._replica.hosts[1:] == self._others
         return is_same_replica and await self._engine.holds(self._load.token)
@@ -99,8 +103,11 @@ class Stages:
 
 
 class OwnStage:
-    """The side of every other host. It needs no lasting pin: a host keeps a version for as long as
-    the first host pins it, and each later step checks that the buffer has not been written."""
+    """This is the side of every host but the first.
+
+    It needs no lasting pin. A host keeps a version for as long as the first host pins it, and each
+    later step checks that the buffer has not been written.
+    """
 
     def __init__(
         self,
@@ -113,9 +120,9 @@ class OwnStage:
         self._engine, self._replica, self._buffers = engine, replica, buffers
         self._patching, self._timeout_s = patching, timeout_s
         self._loading: asyncio.Task[None] | None = None
-        self._load: Load | None = None  # the one that the engine has been given
-        self._rot_count = 0  # as of then
-        self.last: Load | None = None  # the latest that it has confirmed
+        self._load: Load | None = None  # The engine has been given this load.
+        self._rot_count = 0  # This was the buffers' count when that load began.
+        self.last: Load | None = None  # This is the latest confirmed load.
         self.trouble: str | None = "starting: the engine is loading its first version"
 
     def routes(self) -> list[web.RouteDef]:
@@ -148,7 +155,7 @@ class OwnStage:
         return {"objection": why if is_sound else None}
 
     async def _begin(self, call: _Call) -> None:
-        """The last call may still run, if the first host that made it has been cut off."""
+        """Loads this host's part, after cancelling any load from a first host that was cut off."""
         self._loading = loading = asyncio.create_task(self._load_after(self._loading, call))
         try:
             await asyncio.wait([loading])
@@ -168,7 +175,7 @@ class OwnStage:
                     await self._patching.give(load := replace(load_of(pin), token=call.token))
             except Exception as error:  # An engine's bug must not end the worker.
                 self._fail(describe(error))
-            except asyncio.CancelledError:  # If it hangs, the first host gives up first.
+            except asyncio.CancelledError:  # If the load hangs, the first host times out first.
                 self._replica.engine_failures += 1
                 raise
         self._load = load
@@ -187,7 +194,7 @@ class OwnStage:
 
     @contextlib.asynccontextmanager
     async def _intact(self, load: Load) -> AsyncIterator[None]:
-        """Raises unless the load's buffer has been as it is since the load, and stays so."""
+        """Pins the load's buffer, and raises unless it stays unchanged from the load to the end."""
         why = f"its copy of version {load.version} was replaced or found damaged"
         with await self._replica.pin_exactly(load.version, load.hash) as pin:
             if pin.buffer.path != load.path or self._buffers.rot_count != self._rot_count:

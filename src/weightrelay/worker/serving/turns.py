@@ -1,4 +1,4 @@
-"""A request's use of the engine: what it asks of a swap, and which loads have made its tokens."""
+"""This module tracks a request's use of an engine, and which loads have made its tokens."""
 
 import asyncio
 import contextlib
@@ -15,17 +15,17 @@ from weightrelay.worker.serving.replies import tag_of
 if TYPE_CHECKING:
     from weightrelay.worker.serving.traffic import Traffic
 
-LEAST_CUT_S = 3.0  # for an engine to answer a request that was cut, however late the version is
+LEAST_CUT_S = 3.0  # An engine gets this long to answer a cut request, however late the version is.
 _RECENT_REQUESTS = 64
-_FIRST_GUESS_S = 0.05  # for a token, until a request has ended
+_FIRST_GUESS_S = 0.05  # This is the assumed time for a token, until a request has ended.
 _MARGIN, _LEAST_S = 2.0, 0.25
 
 
 @dataclass(frozen=True, slots=True)
 class Demand:
-    """What decides whether a request may begin during a drain."""
+    """These fields decide whether a request may begin during a drain."""
 
-    max_tokens: float = math.inf  # of each choice
+    max_tokens: float = math.inf  # This is the limit for each choice.
     across_versions: bool = False
 
 
@@ -33,19 +33,22 @@ UNBOUNDED = Demand()
 
 
 class Turn:
-    """One request's use of one load, or of several in a row if it goes on across versions."""
+    """A turn is one request's use of one load, or of several if it goes on across versions."""
 
     def __init__(self, load: Load, traffic: "Traffic") -> None:
-        self.load = load  # the latest
-        self.traffic = traffic  # of the engine that it is in
+        self.load = load  # This is the latest load.
+        self.traffic = traffic  # This belongs to the engine that runs the request.
         self.across_versions = False
         self.is_cut = False
-        self.is_cut_by_fault = False  # of the engine, and not by a swap or a planned stop
-        self.patience_s = LEAST_CUT_S  # from its cut, for an engine that is busy making replies
-        self.unsound = False  # The weights were found damaged, so even its tokens are suspect.
+        # This is true if the engine failed, and false for a swap or a stop.
+        self.is_cut_by_fault = False
+        # An engine that is busy making replies gets this long after the cut.
+        self.patience_s = LEAST_CUT_S
+        self.unsound = False  # If true, the weights were corrupt, so even its tokens are suspect.
         self.on_cut: Callable[[], None] = lambda: None
-        self._tags: dict[str, Json] = {}  # by each load's token
-        self._is_settled = asyncio.Event()  # No load is under way that it may yet go on with.
+        self._tags: dict[str, Json] = {}  # The keys are the loads' tokens.
+        # This is clear during a load that the request may continue with.
+        self._is_settled = asyncio.Event()
         self.resume(load)
 
     def __enter__(self) -> "Turn":
@@ -59,7 +62,7 @@ class Turn:
             self._is_settled.clear()
 
     def resume(self, load: Load) -> None:
-        """Call it only once that load counts."""
+        """Continues the turn on a load. Call this only once that load has been confirmed."""
         self.load = load
         self._tags[load.token] = tag_of(load, prefix="")
         self._is_settled.set()
@@ -73,8 +76,8 @@ class Turn:
         return any(tag["version"] == version for tag in self._tags.values())
 
     async def tag_spans(self, answers: AsyncGenerator[Json, None]) -> AsyncGenerator[Json, None]:
-        """Puts each load's tag in the place of its token. An engine goes on as soon as it has
-        loaded, but the worker may still find that load unsound, and its tokens then have no tag."""
+        """Replaces each load's token with its tag. An engine resumes as soon as it has loaded, but
+        the worker may still reject that load, whose output then gets no tag and raises."""
         async with contextlib.aclosing(answers):
             async for answer in answers:
                 if made := answer.get(PROGRESS):
@@ -98,8 +101,11 @@ class Turn:
 
 
 class Pace:
-    """Tells from the latest requests how long another may take. It goes by `max_tokens`, since to
-    try every request, and keep those that happen to end soon, would favour short samples."""
+    """This class estimates from recent requests how long another request may take.
+
+    It goes by `max_tokens`, since trying every request, and keeping those that happen to end soon,
+    would bias the samples towards short ones.
+    """
 
     def __init__(self) -> None:
         self._recent: deque[tuple[float, float]] = deque(maxlen=_RECENT_REQUESTS)
@@ -112,6 +118,6 @@ class Pace:
             return math.inf
         made = sum(count for count, _ in self._recent)
         token_s = sum(took_s for _, took_s in self._recent) / made if made else _FIRST_GUESS_S
-        # Those that were no longer show the time that a prompt takes, and the engine's queue.
+        # Requests that were no longer than this one show the time for a prompt and for queueing.
         others_s = (took_s for count, took_s in self._recent if count <= max_tokens)
         return _MARGIN * max(_LEAST_S, max_tokens * token_s, *others_s)

@@ -1,1 +1,1 @@
-"""A worker's part in its region's mesh. `supply.py` is the place to start reading."""
+"""This package exchanges pieces with a worker's peers and relays. Start reading at `supply.py`."""

@@ -1,7 +1,7 @@
-"""The pieces and manifests that a worker has fetched, kept in memory for its builder and its peers.
+"""This module caches a worker's fetched pieces and manifests in memory, for its builder and peers.
 
-An item is *untaken* until the builder has asked for it. Taken items are evicted first, and fetching
-ahead pauses while untaken ones fill most of the room.
+An item is *untaken* until the builder has asked for it. Taken items are evicted first, and
+prefetching pauses while untaken items fill most of the cache.
 """
 
 from collections.abc import Callable
@@ -20,16 +20,17 @@ from weightrelay.runtime.host import memory_limits
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.worker.buffers import Buffers
 
-# The cache has room for two or three usual deltas. A part of it may be filled ahead of the builder.
+# The cache has room for two or three usual deltas. Prefetching may fill only a part of it.
 _CACHE_BYTES, _CACHE_SHARE_OF_MODEL, _PREFETCH_SHARE = 48 << 20, 0.025, 0.75
-# What was already on its way when fetching ahead paused is kept all the same, up to this much.
+# Items that were in flight when prefetching paused are still kept, up to this much.
 _OVERRUN_BYTES = 512 << 20
-_HEADROOM_BYTES = 64 << 20  # Closer to a limit on memory, fetching it again beats being killed.
+# Closer than this to a memory limit, refetching an item is better than being killed.
+_HEADROOM_BYTES = 64 << 20
 
 
 @dataclass(slots=True)
 class Cached:
-    data: bytes | memoryview  # as it is sent
+    data: bytes | memoryview  # These are the bytes as they are sent.
     opened: Piece | Manifest
 
 
@@ -41,7 +42,8 @@ class Cache:
         is_in_buffer: Callable[[Item], bool],
         set_prefetching: Callable[[bool], None],
     ) -> None:
-        """An item is in `held` while it is here, and stays there if it `is_in_buffer` too."""
+        """Makes a cache. An item is in `held` while it is cached, and also while it
+        `is_in_buffer`."""
         self._held, self._buffers = held, buffers
         self._is_in_buffer, self._set_prefetching = is_in_buffer, set_prefetching
         # Both are oldest first.

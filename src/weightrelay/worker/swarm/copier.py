@@ -1,10 +1,10 @@
-"""Copies spans of the model from donors, on several connections to each.
+"""This module copies spans of the model from peers (*donors*), on several connections to each.
 
-One connection carries about 13 Gbit/s at most, since one thread decrypts it at a time. So further
-connections are opened to a donor as it proves fast. `protocol/donors.py` chooses the donors and
-keeps their deadlines, and `donations.py` is the other end.
+One connection carries about 13 Gbit/s at most, since only one thread at a time decrypts it. So
+further connections are opened to a donor as it proves fast. `protocol/donors.py` chooses the donors
+and keeps their deadlines, and `donations.py` is the sending side.
 
-A donor's buffer may be patched or may rot while it is read. So nothing that arrives is believed
+A donor's buffer may be patched or corrupted while it is read. So nothing that arrives is trusted
 until the caller has stored it and compared its hashes with a manifest's.
 """
 
@@ -41,11 +41,11 @@ from weightrelay.weights.layout import Column
 from weightrelay.weights.parts import Part, select
 
 COPY_PATH = "/copy"
-_MOST_CONNECTIONS = 4  # to one donor
-_OWED_PER_CONNECTION = 2  # Another is opened once each owes this many spans.
-_MOST_LATE_SPANS = 8  # that are kept though nobody awaits them
+_MOST_CONNECTIONS = 4  # This is the limit for one donor.
+_OWED_PER_CONNECTION = 2  # Another connection opens once each owes this many spans.
+_MOST_LATE_SPANS = 8  # This many spans are kept even though nobody awaits them.
 
-# Stores a copy and hashes it. It raises Corrupt if the copy is not the span that was asked for.
+# A `Store` writes a copy and hashes it. It raises Corrupt if the copy is not the requested span.
 Store = Callable[[Copy], Awaitable[None]]
 
 
@@ -54,7 +54,7 @@ def inputs_of(
 ) -> tuple[list[Places], Places | None]:
     """Returns the codings and the base from which `decode_rows` makes these chunks of a span.
 
-    `sizes_bytes` has the size of each of those chunks. It raises Corrupt if the copy can't be that.
+    `sizes_bytes` has the size of each of those chunks. A copy of the wrong size raises Corrupt.
     """
     if not copy.sizes and len(copy.data) == sizes_bytes.sum():
         return [], Places.end_to_end(copy.data, sizes_bytes)
@@ -98,7 +98,7 @@ class _Want(NamedTuple):
 @dataclass(eq=False)
 class _Connection:
     used_at_s: float
-    channel: Channel | None = None  # once it is open
+    channel: Channel | None = None  # This is set once the connection is open.
     task: asyncio.Task[None] | None = None
     owed: set[Item] = field(default_factory=set)
     outbox: list[CopyRequest] = field(default_factory=list)
@@ -115,18 +115,19 @@ class Copier:
     def __init__(
         self, client: Client, donors: Donors, clock_s: Callable[[], float], changes: Notifier
     ) -> None:
-        """`changes` must be announced whenever a peer offers something, and at every tick."""
+        """Makes a copier. `changes` must fire whenever a peer offers something, and at every
+        tick."""
         self._client, self._donors, self._clock_s, self._changes = client, donors, clock_s, changes
         self._wants: dict[Item, _Want] = {}
-        self._wanted = ItemSet()  # those of them that have yet to arrive
+        self._wanted = ItemSet()  # These wanted items have yet to arrive.
         self._wanted.listeners.append(self._update_want)
         # A reply is kept briefly if nobody awaits it, or a slow donor's work would all be wasted.
         self._arrivals: dict[Item, _Arrival] = {}
         self._connections: dict[str, list[_Connection]] = {}
-        self._full: set[str] = set()  # the donors that have declined a further connection
+        self._full: set[str] = set()  # These donors have declined a further connection.
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_dispatch_due, self._ticked_at_s = False, clock_s()
-        self.coding = Coding()  # The caller tells it of each span that has been stored.
+        self.coding = Coding()  # The caller reports each stored span to this object.
         self.on_copied: Callable[[str, PieceName, int], None] = lambda *_: None
         donors.on_dropped = self._close_all_to
 
@@ -176,7 +177,7 @@ class Copier:
         self.on_copied(arrival.donor, name, len(arrival.copy.data))
         return True
 
-    # Requests.
+    # These methods send requests.
 
     def _update_want(self, series: Series) -> None:
         self._donors.want(series, self._wanted[series], self._clock_s(), is_awaited=False)
@@ -229,7 +230,7 @@ class Copier:
             self._donors.forget_pace()
             self.coding = Coding()
 
-    # Connections.
+    # These methods manage connections.
 
     async def _use(self, donor: str, connection: _Connection) -> None:
         opening = self._client.connect(
@@ -262,7 +263,7 @@ class Copier:
     def _close_all_to(self, donor: str) -> None:
         self._full.discard(donor)
         for connection in self._connections.pop(donor, []):
-            connection.owed.clear()  # So that it accepts no reply before its task has ended.
+            connection.owed.clear()  # It must accept no reply before its task has ended.
             if connection.task:
                 connection.task.cancel()
 
@@ -271,7 +272,7 @@ class Copier:
             replies: list[Copy | Refusal] = await channel.receive(CopyReplies)
             if not replies:
                 raise Corrupt("it has sent an empty message")
-            while replies:  # No name is left that would keep a span's memory during the next wait.
+            while replies:  # Popping leaves no variable that keeps a span's memory during the wait.
                 self._take_reply(donor, connection, replies.pop(0))
 
     def _take_reply(self, donor: str, connection: _Connection, reply: Copy | Refusal) -> None:

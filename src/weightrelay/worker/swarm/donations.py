@@ -1,12 +1,11 @@
-"""Sends spans of this worker's buffers to the peers that copy them. `copier.py` is the other end.
+"""This module sends spans of this worker's buffers to peers. `copier.py` is the receiving side.
 
-A coded span has two thirds of the bytes, and costs this worker twice the processor time of a raw
-one. So the peer asks for raw spans if it has found them to be as quick. Others are coded ahead of
-their turn, on threads that give way to everything else, and go raw only if their connection would
-otherwise stand idle.
+An encoded span has two thirds of the bytes of a raw span, and costs this worker twice the CPU time.
+So the peer asks for raw spans if it has found them to be as fast. Other spans are encoded ahead of
+their turn, on low-priority threads, and go raw only if their connection would otherwise be idle.
 
-Nothing is pinned, since a peer must never hold up a build. A span that changes while it is read
-fails the receiver's hashes, and is fetched again.
+Nothing is pinned, since a peer must never delay a build. A span that changes while it is read fails
+the receiver's hash check, and is fetched again.
 """
 
 import asyncio
@@ -43,7 +42,7 @@ from weightrelay.worker.swarm.cache import Cache
 from weightrelay.worker.swarm.copier import COPY_PATH
 
 _MOST_CONNECTIONS = 40
-# These bound the memory of spans that are being coded, or that wait coded for their turn.
+# These bound the memory of the spans that are being encoded, or are encoded and waiting.
 _CODED_PER_CONNECTION, _MOST_CODED = 2, 16
 _MOST_THREADS = 8
 
@@ -52,7 +51,7 @@ _Reply = Copy | Refusal
 
 @dataclass(eq=False)
 class _Queue:
-    """The requests of one connection that are still to be answered."""
+    """This holds one connection's unanswered requests."""
 
     waiting: deque[CopyRequest] = field(default_factory=deque)
     coding: list[asyncio.Task[_Reply]] = field(default_factory=list)
@@ -67,8 +66,8 @@ class Donations:
         manifest_of: Callable[[Attempt], Manifest | None],
         is_busy: Callable[[], bool],
     ) -> None:
-        """`manifest_of` gives only a manifest that is at hand. `is_busy` says whether this worker
-        is taking in a version of its own."""
+        """Makes the sender. `manifest_of` returns only a manifest that is in memory. `is_busy` says
+        whether this worker is fetching a version of its own."""
         self._buffers, self._cache = buffers, cache
         self._manifest_of, self._is_busy = manifest_of, is_busy
         self._pool = background_pool(min(_MOST_THREADS, core_count()))
@@ -80,7 +79,7 @@ class Donations:
         return ChannelRoute(COPY_PATH, self._serve, check=self._check_room)
 
     async def code_chunk(self, attempt: Attempt, index: int) -> bytes:
-        """Codes one chunk, for a peer whose own copy of it is bad."""
+        """Encodes one chunk, for a peer whose own copy of the chunk is corrupt."""
         manifest, span = self._manifest_of(attempt), range(index, index + 1)
         if not (manifest and (buffer := self._buffers.holding(manifest, span))):
             raise Missing(f"chunk {index} of {attempt} is not held")
@@ -123,8 +122,11 @@ class Donations:
             queue.changes.announce()
 
     async def _answer(self, channel: Channel, queue: _Queue) -> NoReturn:
-        """While this worker is busy with a version, each host is sent one span at a time. That
-        leaves the cores and the NIC to the deltas, and still shows the peer some progress."""
+        """Answers requests.
+
+        While this worker is busy with a version, each host is sent one span at a time. That leaves
+        the cores and the NIC to the deltas, and still shows the peer progress.
+        """
         lock = self._lock_of_host.setdefault(channel.host, asyncio.Lock())
         while True:
             await queue.changes.until(
@@ -135,7 +137,7 @@ class Donations:
                 if reply := await self._next_reply(queue):
                     metrics.SENT_BYTES.inc(len(reply.data) if isinstance(reply, Copy) else 0)
                     await channel.send([reply])
-                    del reply  # It may be long until the next one.
+                    del reply  # Free the memory now, since the next reply may be far off.
 
     async def _next_reply(self, queue: _Queue) -> _Reply | None:
         self._begin_coding(queue)
@@ -168,7 +170,7 @@ class Donations:
         return None
 
     def _raw(self, request: CopyRequest) -> Copy | None:
-        """Returns a view of the span, if that is one run of the weights. A small file is not."""
+        """Returns a view of the span, or None if the span includes a small file."""
         if found := self._find(request):
             buffer, _, span = found
             rows, layout = buffer.contents.rows(span), buffer.layout
@@ -180,7 +182,7 @@ class Donations:
     async def _coded(self, request: CopyRequest) -> _Reply:
         series, position = request.series, request.position
         cached = self._cache.get(series.item_at(position)) if series.compacted else None
-        if cached and isinstance(piece := cached.opened, Piece):  # It is of a relay's keyframe.
+        if cached and isinstance(piece := cached.opened, Piece):  # It came in a relay's keyframe.
             sizes = piece.sizes_bytes.astype(SIZE_TYPE).tobytes()
             return Copy(series, position, piece.payload, True, sizes)
         if not (found := self._find(request)):

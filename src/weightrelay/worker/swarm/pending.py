@@ -1,11 +1,11 @@
-"""The versions that are still being uploaded, as the relays tell of them.
+"""This module tracks the *pending* versions, which the relays report as still being uploaded.
 
-A worker fetches their pieces as soon as they are announced, even if it can't build them yet, so one
-whose standby buffer is pinned keeps nobody waiting. Nobody signs such news, so only a few versions
-are believed of each relay.
+A worker fetches their pieces as soon as they are announced, even if it can't build them yet, so a
+worker whose standby buffer is pinned delays no peer. The reports are unsigned, so only a few
+versions are accepted from each relay.
 
-A delta is of use if it has its base's layout. A cluster's first version has no base, so it brings
-its layout along, and that is signed. A host fetches only the pieces that touch its part.
+A pending delta is useful only if it has its base's layout. A cluster's first version has no base,
+so its report carries a signed layout. A host fetches only the pieces that touch its part.
 """
 
 import contextlib
@@ -52,17 +52,20 @@ class PendingVersions:
         self._watcher, self._buffers, self._cache = watcher, buffers, cache
         self._held, self._prefetch = held, prefetch
         self._by_relay: dict[str, list[PendingVersion]] = {}
-        self._put_off: dict[str, PendingVersion] = {}  # until the head is known
+        self._put_off: dict[str, PendingVersion] = {}  # These wait until the head is known.
         self._verify_trainer, self._part, self._assembler = verify_trainer, part, assembler
-        # What to fetch of a delta. It takes a layout to tell which ranges touch a part.
+        # `_own_items` is what to fetch of a delta. Only a layout can tell which ranges touch a
+        # part.
         self._own_items, self._newest_version = ALL if part == WHOLE else 1, 0
-        self._first: tuple[Attempt, Layout] | None = None  # the latest try at the first version
-        self.first_layout: Layout | None = None  # that one's, while the log shows it to be pending
+        # This is the latest attempt at the cluster's first version.
+        self._first: tuple[Attempt, Layout] | None = None
+        # This is that attempt's layout, while the log shows the attempt to be pending.
+        self.first_layout: Layout | None = None
 
     def add(self, relay: str, pending: PendingVersion) -> None:
         is_resuming = self._buffers.is_resuming
-        # A relay tells a newcomer of its last pending version, however old. Old buffers may hold
-        # that one already, so what has been committed is left to the builder, who will know.
+        # A relay tells a new worker of its last pending version, however old. Leftover buffers may
+        # hold that version already, so committed versions are left to the builder, which can tell.
         newest = self._watcher.version if is_resuming else self._buffers.version
         if pending.base and is_resuming and self._watcher.state is None:
             self._put_off[relay] = pending
@@ -82,7 +85,7 @@ class PendingVersions:
                 self.drop_ended()
 
     def note_manifest(self, manifest: Manifest) -> None:
-        """A pending delta has its base's layout, which is seldom other than the newest known."""
+        """Updates which pieces to fetch, assuming that pending deltas have the newest layout."""
         if manifest.version >= self._newest_version:
             before, self._newest_version = self._own_items, manifest.version
             self._own_items = _own_items(self._part, manifest.layout, is_delta=True)
@@ -90,7 +93,8 @@ class PendingVersions:
                 self._fetch(pending.attempt)
 
     def _begin(self, pending: PendingVersion) -> None:
-        """A part's pieces have only some of the hashes, so its host fetches the manifest."""
+        """Starts fetching a pending delta. A part's pieces have only some of the hashes, so its
+        host fetches the manifest and doesn't assemble it."""
         is_whole = self._part == WHOLE and not self._held[Series(pending.attempt)]
         if is_whole and is_for_workers(pending):
             self._assembler.begin(pending)
@@ -123,7 +127,8 @@ class PendingVersions:
         elif self.first_layout is None:
             series, self.first_layout = Series(self._first[0]), self._first[1]
             own_items = _own_items(self._part, self.first_layout, is_delta=False)
-            if self._buffers.checkpoint:  # The manifest will show which pieces it lacks.
+            # Fetch only the manifest, to see what the checkpoint lacks.
+            if self._buffers.checkpoint:
                 own_items = 1
             self._prefetch(series, own_items & ~self._held[series])
             self._cache.arrivals.announce()
@@ -151,8 +156,8 @@ class PendingVersions:
         await self._cache.arrivals.until(lambda: any(self._arrived(base)))
 
     def take_pieces(self, base: Attempt | None, most: int) -> list[list[Piece]]:
-        """Those that have arrived of a delta from `base`, or with None of the first version. It may
-        not have been committed yet. Each is a whole piece, or all the slices of one."""
+        """Takes the arrived pieces of a pending delta from `base`, or with None of the first
+        version. Each element is a whole piece, or all the slices of one piece."""
         return [
             [piece for piece in map(self._cache.take, names) if isinstance(piece, Piece)]
             for names in list(islice(self._arrived(base), most))
@@ -184,7 +189,7 @@ class PendingVersions:
 
 @lru_cache(maxsize=4)
 def _own_items(part: Part, layout: Layout, *, is_delta: bool) -> int:
-    """All but the pieces that hold only other parts' chunks."""
+    """Returns a bitmap of every item except the pieces that hold only other parts' chunks."""
     if part == WHOLE:
         return ALL
     runs = dict(enumerate(plan_delta_pieces(layout) if is_delta else all_spans(layout)))

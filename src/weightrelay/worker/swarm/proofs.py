@@ -1,8 +1,8 @@
-"""Lets the builder's own decoding be the check of a snapshot piece.
+"""This module lets the builder's own decoding serve as the check of a snapshot piece.
 
-Nobody signs such a piece, so only the hashes of what it decodes to can vouch for it. It may be
-neither kept nor passed on before that. The builder decodes and hashes it anyway, so a check of the
-swarm's own would do all of that work twice.
+Such a piece is unsigned, so it is verified only by the hashes of its decoded chunks. It may be
+neither cached nor passed on before that. The builder decodes and hashes the piece anyway, so a
+separate check would do all of that work twice.
 """
 
 import asyncio
@@ -12,9 +12,9 @@ from typing import NoReturn
 from weightrelay.codec.piece import Piece, PieceName
 from weightrelay.errors import Corrupt
 
-# Decodes a piece, and raises Corrupt if a hash differs.
+# A `Prove` decodes a piece, and raises Corrupt if a hash differs.
 Prove = Callable[[Piece], Awaitable[None]]
-# Corrupt if the piece is wrong, or else whether it has been looked at.
+# A verdict is Corrupt if the piece is wrong, and otherwise says whether the piece was checked.
 _Verdict = asyncio.Future[Corrupt | bool]
 
 
@@ -23,7 +23,7 @@ class Proofs:
         self._queues: dict[PieceName, asyncio.Queue[tuple[Piece, _Verdict]]] = {}
 
     async def judge(self, name: PieceName, prove: Prove) -> NoReturn:
-        """Tries the copies that arrive, one at a time, until one is right.
+        """Checks the copies that arrive, one at a time, until one is right.
 
         `prove` writes to a buffer, so it runs here, in a task that the builder can cancel.
         """
@@ -47,7 +47,7 @@ class Proofs:
         raise AssertionError("it ends only by being cancelled")
 
     async def is_proven(self, piece: Piece) -> bool:
-        """False if no builder has looked at it. Raises Corrupt if one has, and it is wrong."""
+        """Returns whether the builder has verified a piece. Raises Corrupt if it was wrong."""
         if (queue := self._queues.get(piece.name)) is None:
             return False
         verdict: _Verdict = asyncio.Future()

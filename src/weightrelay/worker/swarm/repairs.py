@@ -1,7 +1,7 @@
-"""Single chunks, for a worker whose own copy of one is bad.
+"""This module fetches single chunks, for a worker whose own copy of a chunk is corrupt.
 
-A peer codes the chunk straight from its buffer. A relay must make it from a keyframe's piece and
-the deltas since, and those may have to cross the link for it. So peers are asked first.
+A peer encodes the chunk straight from its buffer. A relay must compute it from a keyframe's piece
+and the deltas since, which may have to cross the link first. So peers are asked before relays.
 """
 
 import asyncio
@@ -23,9 +23,9 @@ class Repairs:
     def __init__(
         self, relays: Sources, sources: Callable[[], list[str]], donations: Donations
     ) -> None:
-        """`sources` gives the addresses of all that this worker subscribes to."""
+        """Makes the repairer. `sources` returns every address that this worker subscribes to."""
         self._relays, self._sources, self._donations = relays, sources, donations
-        # They are chosen once for a version, so that those who withhold don't delay each chunk.
+        # Peers are chosen once for a version, so that peers that withhold don't delay every chunk.
         self._peers: dict[Attempt, Remote] = {}
 
     async def fetch(self, manifest: Manifest, index: int, out: memoryview) -> None:
@@ -42,7 +42,7 @@ class Repairs:
         try:
             await Remote(self._relays).chunk(manifest, index, out)
         except WeightRelayError:
-            self._peers.clear()  # The next try begins with the peers of that moment.
+            self._peers.clear()  # The next attempt chooses the peers again.
             raise
 
     def route(self) -> web.RouteDef:

@@ -1,7 +1,7 @@
-"""Announces what a worker holds in its buffers, so that no relay has to send its peers the model.
+"""This module announces what a worker's buffers hold, so that peers need no model from a relay.
 
-That is a snapshot of the version that it serves, or of each span that it has gathered so far.
-`donations.py` sends the spans to the peers that ask for them.
+A worker offers a *snapshot* of the version that it serves, or of each span that it has gathered so
+far. `donations.py` sends the spans to the peers that ask for them.
 """
 
 from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of, is_compacted
@@ -20,13 +20,13 @@ from weightrelay.worker.swarm.cache import Cache
 class Snapshots:
     def __init__(self, buffers: Buffers, cache: Cache, held: ItemSet, part: Part) -> None:
         self._buffers, self._cache, self._held, self._part = buffers, cache, held, part
-        self.manifests: dict[Attempt, Manifest] = {}  # of which a buffer holds some or all
+        self.manifests: dict[Attempt, Manifest] = {}  # A buffer holds some or all of these.
 
     def offer_span(self, manifest: Manifest, index: int) -> None:
-        """The standby buffer now holds this span of this version, and no longer of any other.
+        """Announces that the standby buffer holds this span of this version, and of no other.
 
-        Any keyframe piece that it was made from goes, or these would soon push every delta out of
-        the cache, and the other bootstrapping workers need those to follow the head.
+        Any keyframe piece that the span was made from is evicted. Such pieces would soon push every
+        delta out of the cache, and other bootstrapping workers need the deltas to follow the head.
         """
         names = (it.item_at(index + 1) for it in self._held.series if it.compacted)
         self._cache.evict([name for name in names if name in self._cache.taken])
@@ -38,7 +38,7 @@ class Snapshots:
         self._held.add(PieceName(manifest.attempt, index, compacted=True))
 
     def offer_only(self, manifest: Manifest, spent: list[Item]) -> None:
-        """The active buffer now holds all of this version. The `spent` items leave the cache."""
+        """Announces all of the active version and no other, and evicts the `spent` items."""
         former, self.manifests = self.manifests, {manifest.attempt: manifest}
         self._cache.evict(spent)
         for attempt in former:

@@ -1,11 +1,11 @@
-"""When a worker turns to its relays, because its peers can't or won't supply it.
+"""This module asks the relays for help when a worker's peers can't or won't supply it.
 
-A relay can't serve all of its workers, so it helps only those that say so. Each report has its own
-cause, and `relay/seeder.py` answers them.
+A relay can't serve all of its workers, so it helps only those that report a problem.
+`relay/seeder.py` answers the reports, of which there are four kinds:
 
 - A stall: nothing of a series has come for `stall_s`.
 - An urgent stall: nobody announces an item, and waiting would make the worker refuse rollouts.
-- Lateness: a delta keeps coming, but too slowly for the 30 s.
+- Lateness: a delta keeps coming, but too slowly for the 30 s deadline.
 - Dripping: a keyframe keeps coming, but the worker is idle most of the time.
 """
 
@@ -66,20 +66,23 @@ class Stalls:
         manifest_of: Callable[[Attempt], Manifest | None],
         part: Part,
     ) -> None:
-        """`manifest_of` gives only one that is at hand."""
+        """Makes the reporter. `manifest_of` returns only a manifest that is in memory."""
         self._relays, self._watcher, self._buffers = relays, watcher, buffers
         self._scheduler, self._fetcher, self._peers = scheduler, fetcher, peers
         self._pending, self._manifest_of, self._part = pending, manifest_of, part
-        self._hurried = Recent[tuple[Series, bool], Stalled](16)  # what has been reported as urgent
-        self._waited_s: dict[Series, float] = {}  # for what no peer has announced
-        self.late_at_s = -math.inf  # when it last said that it had waited long
-        self._was_receiving = deque[bool](maxlen=5)  # at each of the last few seconds
+        # These urgent stalls have been reported.
+        self._hurried = Recent[tuple[Series, bool], Stalled](16)
+        # This is the wait for items that no peer has announced.
+        self._waited_s: dict[Series, float] = {}
+        self.late_at_s = -math.inf  # This is when the worker last reported a long wait.
+        self._was_receiving = deque[bool](maxlen=5)  # This has a sample for each recent second.
         self._lateness = Lateness()
         self._rest_of: Series | None = None
         self.detour = Detour()
-        # The runs of chunks that a bootstrap has yet to get and that no peer offers, in its order.
+        # This yields, in a bootstrap's order, the runs of chunks that it lacks and no peer offers.
         self.upcoming: Callable[[Layout], Iterable[range]] = lambda _: ()
-        self._ahead: tuple[Series, int] | None = None  # the arguments of `ask_ahead`
+        # These are the last arguments of `ask_ahead`.
+        self._ahead: tuple[Series, int] | None = None
         self._asked_ahead = 0
 
     def swapped(self) -> None:
@@ -87,8 +90,11 @@ class Stalls:
         self.detour.swapped()
 
     def ask_ahead(self, keyframe: Series, ahead_bytes: int) -> None:
-        """A relay has no room for this keyframe, and fetches only the pieces that it is asked for.
-        It says so while this worker waits, so what has been asked for may have been lost."""
+        """Requests a keyframe's next pieces from a relay that has no room to keep the keyframe.
+
+        Such a relay fetches only the pieces that it is asked for. It repeats that while this worker
+        waits, so the earlier requests may have been lost, and are made again.
+        """
         self._ahead, self._asked_ahead = (keyframe, ahead_bytes), 0
         self.ask_further_ahead()
 
@@ -108,14 +114,15 @@ class Stalls:
             self._tell_relays(Stalled(series, pack(needed), is_ahead=True))
 
     def ask_relays_for(self, keyframe: Keyframe) -> None:
-        """As a second source, beside peers that are too slow."""
+        """Asks the relays to offer a keyframe, as a second source beside peers that are slow."""
         series, first_piece = Series(keyframe.entry.attempt, keyframe.compacted), pack(1 << 1)
         stalled = Stalled(series, first_piece, is_bootstrapping=True, only_if_held=True)
         self._peers.report_stall(stalled)
 
     def ask_at_once(self, step: Step, indexes: Collection[int]) -> None:
-        """For what a checkpoint lacks, if no peer is serving. Of a keyframe, these pieces are to
-        cross the link first, and no others are to cross for this worker."""
+        """Reports the pieces that a checkpoint lacks without waiting for a stall, if no peer is
+        serving. A keyframe's pieces then cross the link first, and no others cross for this
+        worker."""
         series, needed = Series(step.manifest.attempt, step.compacted), bitmap_of(indexes)
         if self._is_keyframe(series):
             self._rest_of = series
@@ -123,13 +130,15 @@ class Stalls:
             self.report(series, needed)
 
     def report_if_urgent(self, item: Item) -> None:
-        """Reports a stall at once for an item that is out of reach, if waiting for one would make
-        this worker refuse rollouts.
+        """Reports a stall at once for an item that is out of reach, if waiting for the timeout
+        would make this worker refuse rollouts.
 
-        That is for items that may not spread by themselves. A compacted keyframe has no seeds, and
+        This is for items that may not spread by themselves. A compacted keyframe has no seeds, and
         the seeds of a version that was never announced as pending may be too busy to fetch it.
-        A worker that is too far behind to serve has nothing to lose, and so waits like any other.
-        One that has just restarted on its old buffers could be serving in far less than a stall.
+
+        A worker that is too far behind to serve has nothing to lose, and so waits as usual. A
+        worker that has just restarted on its old buffers reports at once, since it could be serving
+        long before the timeout.
         """
         has_relay = any(map(self._fetcher.connection_to, self._relays.addresses))
         if self.detour.way is Way.SNAPSHOTS or not has_relay:
@@ -140,13 +149,15 @@ class Stalls:
         is_urgent = series.compacted or 1 < self._watcher.version - version <= MAX_BEHIND
         if not version:
             is_urgent = self._buffers.is_resuming and not series.compacted
-        occasion = series, isinstance(item, Attempt)  # once for its manifest, once for its pieces
+        # Report once for the manifest, and once for the pieces.
+        occasion = series, isinstance(item, Attempt)
         if is_urgent and not self._pending.has(series) and occasion not in self._hurried:
             self._hurried[occasion] = Stalled(series, pack(1 << position), only_if_held=not version)
             self._peers.report_stall(self._hurried[occasion])
 
     def _repeat_urgent_reports(self) -> None:
-        """Until a stall is due. Workers that report together may get only each other for peers."""
+        """Repeats urgent reports until an ordinary stall is due. Workers that report together may
+        otherwise get only each other for peers."""
         awaited = self._fetcher.awaited_of()
         for series, stalled in {it.series: it for it in self._hurried.values()}.items():
             is_due = TIMING.deadline_s < self._waited_s.get(series, 0) < TIMING.stall_s
@@ -157,8 +168,11 @@ class Stalls:
                     self._peers.report_stall(replace(stalled, needed=needed, is_repeated=True))
 
     def report(self, series: Series, needed: int) -> None:
-        """If a peer is serving, the region may hold the later versions. And a whole chain on the
-        link would hold up that peer's next version."""
+        """Reports a stall.
+
+        The later versions are not requested if a peer is serving, since the region may hold them,
+        and a whole chain on the link would delay that peer's next version.
+        """
         needs_later = not (series.compacted or self._has_fresh_peer())
         is_bootstrapping = not self._buffers.version
         only_if_held = self.detour.stalled(series, has_snapshots=self._can_skip(series))
@@ -166,8 +180,8 @@ class Stalls:
         self._peers.report_stall(replace(stalled, is_the_rest=series == self._rest_of))
 
     def _can_skip(self, series: Series) -> bool:
-        """Whether this worker is too far behind to serve, and is on its way by deltas, though a
-        snapshot that it could start from would take it past this one."""
+        """Returns whether a snapshot on offer would take this worker past `series`, while the
+        worker is too far behind to serve and is catching up by deltas."""
         state, held = self._watcher.state, self._buffers.manifest
         if held:
             own, takes_deltas = held.version, state and not choose_keyframe(state, held.entry)
@@ -195,7 +209,10 @@ class Stalls:
         )
 
     async def say_what_it_waits_for(self) -> None:
-        """Only for this does a relay bring over the link what another says that it has."""
+        """Tells the relays, once a second, which series this worker awaits and no peer offers.
+
+        Only such a report makes a relay download what its sibling claims to have.
+        """
         await asyncio.sleep(TIMING.deadline_s)
         self._waited_s = {
             series: self._waited_s.get(series, 0) + TIMING.deadline_s
@@ -211,7 +228,7 @@ class Stalls:
         states = map(self._scheduler.state_of, self._fetcher.sources)
         self._was_receiving.append(State.SENDING in states)
         if any(map(self._is_keyframe, self._fetcher.awaited_of())):
-            self._lateness.start_again()  # `Bootstrap` watches its own pace.
+            self._lateness.start_again()  # `Bootstrap` watches its own rate.
             self._report_dripping()
         else:
             self._report_late_deltas()
@@ -228,7 +245,8 @@ class Stalls:
         return series.compacted or series.attempt in whole
 
     def _report_late_deltas(self) -> None:
-        """On the fetcher's clock, since no relay can help a worker that is short of CPU."""
+        """Reports the deltas that are arriving too slowly. The fetcher's clock is used, since no
+        relay can help a worker that is starved of CPU."""
         own, head = self._buffers.version, self._watcher.version
         allowed = self._lateness.allowed_share(own, head, self._fetcher.clock_s())
         for series, bits in self._scheduler.wanted().items():
@@ -239,7 +257,7 @@ class Stalls:
                     self._tell_relays(Stalled(series, pack(needed), is_dripping=True, is_late=True))
 
     def _lacking(self, series: Series, wanted: int) -> tuple[int, float]:
-        """Those of the wanted items that exist, and their share of the part's bytes."""
+        """Returns those of the wanted items that exist, and their share of the part's bytes."""
         if (manifest := self._manifest_of(series.attempt)) is None:
             return wanted & 1, 1.0
         own = select(self._part, manifest.layout).touching(manifest.piece_chunks)
@@ -249,8 +267,11 @@ class Stalls:
         return needed, needed_bytes / max(sum(sizes_bytes.values()), 1)
 
     def _report_dripping(self) -> None:
-        """Any delivery puts off a stall, so a peer could prevent one with a piece now and then.
-        In a mesh that is merely slow, a worker is busy receiving most of the time."""
+        """Reports a keyframe for which the worker has waited long while mostly idle.
+
+        Any delivery postpones a stall, so a peer could prevent stalls with an occasional piece. In
+        a mesh that is merely slow, a worker is busy receiving most of the time.
+        """
         for series, bits in self._fetcher.awaited_of().items():
             waited_s = self._waited_s.get(series)
             if waited_s and waited_s % TIMING.stall_s == 0 and sum(self._was_receiving) <= 2:

@@ -1,6 +1,6 @@
-"""Supplies a worker's builder with pieces and manifests, and its peers with the same.
+"""This module supplies pieces and manifests to a worker's builder, and to its peers.
 
-It checks all that arrives before the cache takes it, and joins the other parts of the package.
+It checks every item before the item is cached, and connects the other modules of the package.
 """
 
 import contextlib
@@ -64,7 +64,8 @@ from weightrelay.worker.swarm.repairs import Repairs
 from weightrelay.worker.swarm.snapshots import Snapshots
 from weightrelay.worker.swarm.stalls import Stalls
 
-_VERSIONS_KEPT = 8  # while they fit, so that a peer that was paused catches up without a relay
+# This many versions stay cached if they fit, so that a paused peer catches up without a relay.
+_VERSIONS_KEPT = 8
 
 
 class Swarm:
@@ -83,7 +84,7 @@ class Swarm:
         self._fetcher = Fetcher(
             relays.client, self._scheduler, self._accept, sources_show_all=False
         )
-        self._held = ItemSet()  # what it announces: the cache, and the snapshots
+        self._held = ItemSet()  # These items are announced: the cache's, and the snapshots.
         self._peers = Peers(
             node.address,
             lambda: relays.addresses,
@@ -129,7 +130,8 @@ class Swarm:
             part=self._part,
         )
         self._fetcher.on_message, self._fetcher.on_stalled = self._on_message, self.stalls.report
-        # The manifests to check pieces by: of snapshots, and of whatever a build has in hand.
+        # Pieces are checked against these manifests: those of snapshots, and those that a build
+        # uses.
         self._awaited_snapshots = Recent[Attempt, Manifest](16)
         self._building = WeakValueDictionary[Attempt, Manifest]()
         self._proofs = Proofs()
@@ -140,7 +142,7 @@ class Swarm:
             timing.stall_s,
         )
         self.changes, self.detour = self._fetcher.changes, self.stalls.detour
-        self.used_peers = False  # whether one has sent a span since the last swap
+        self.used_peers = False  # This is true if a peer has sent a span since the last swap.
 
     async def run(self) -> None:
         region, hello = self._node.region, self._peers.greeting
@@ -175,10 +177,11 @@ class Swarm:
         state_of = self._scheduler.state_of
         return sorted(it for it in self._fetcher.sources if state_of(it) is not State.IDLE)
 
-    # What it supplies to the builder.
+    # These methods supply the builder.
 
     async def manifest(self, attempt: Attempt) -> Manifest:
-        if attempt in self._assembler:  # Only briefly: relays hear of nothing that isn't asked for.
+        # Wait only briefly, since relays hear of no stall until the manifest is requested.
+        if attempt in self._assembler:
             await self._assembler.wait_for(attempt, TIMING.deadline_s)
         manifest = self._snapshots.manifests.get(attempt) or await self._take(attempt)
         assert isinstance(manifest, Manifest)
@@ -210,8 +213,8 @@ class Swarm:
         `store` is given a peer's copy, which may be of the version `or_later` instead. `prove` is
         given a relay's piece. A piece that is in the cache already is given to neither.
 
-        A keyframe's span is cached too if deltas are still to be applied to it. Those spread only
-        through the workers that have the span, so it must be passed on while it waits for them.
+        A keyframe's span is cached too if deltas are still to be applied to it. The deltas spread
+        only through workers that have the span, so the span must be passed on in the meantime.
         """
         state = self._watcher.state
         is_keyframe = state and any(it.entry == step.manifest.entry for it in state.keyframes)
@@ -234,7 +237,7 @@ class Swarm:
 
     @contextlib.contextmanager
     def prefetching(self, steps: Sequence[Step]) -> Iterator[None]:
-        """A piece spreads only through the workers that want it, so they should want it early."""
+        """Prefetches the steps' pieces, since a piece spreads only among workers that want it."""
         self._building.update((step.manifest.attempt, step.manifest) for step in steps)
         wanted = {
             Series(step.manifest.attempt, step.compacted): bitmap_of(
@@ -255,17 +258,17 @@ class Swarm:
         return is_here or self._scheduler.is_available(item)
 
     def offered_pieces(self, attempt: Attempt, *, compacted: bool) -> int:
-        """A bitmap of those that a source has announced, by their indexes."""
+        """Returns a bitmap of the pieces that any source has announced, by their indexes."""
         return self._scheduler.available(Series(attempt, compacted)) >> 1
 
-    # What the builder tells it.
+    # The builder reports to these methods.
 
     def offer_span(self, manifest: Manifest, index: int) -> None:
         self._snapshots.offer_span(manifest, index)
         self.stalls.ask_further_ahead()
 
     def on_swap(self, manifest: Manifest, former_version: int) -> None:
-        """A keyframe's pieces go now, as the buffer can supply the same bits."""
+        """Announces the new version, and evicts keyframes' pieces, which the buffer replaces."""
         state = self._watcher.state
         kept = state.kept_keyframes if state else []
         keyframes = [it.entry.attempt for it in kept if not it.compacted]
@@ -288,7 +291,7 @@ class Swarm:
     def clear_cache(self) -> None:
         self._cache.evict([*self._cache.taken, *self._cache.untaken])
 
-    # Fetching.
+    # These methods fetch and check items.
 
     async def _span(
         self,
@@ -344,7 +347,7 @@ class Swarm:
             return self._cache.take(item)
         state = self._watcher.state
         if state and attempt_of(item).version < self.ended_chain.due(state).floor:
-            raise Missing(f"{item} is no longer kept")  # It went while this build was under way.
+            raise Missing(f"{item} is no longer kept")  # The log released it during this build.
         self._ask_relays_if_urgent(item)
         opened = await self._fetcher.fetch(item)
         if self._cache.get(item):
@@ -356,7 +359,8 @@ class Swarm:
             self.stalls.report_if_urgent(item)
 
     async def _accept(self, source: str, item: Item, data: memoryview) -> Piece | Manifest:
-        """A compacted piece has no signature. Only what it decodes to can vouch for it."""
+        """Checks and caches an item. A compacted piece is unsigned, so it is decoded to check
+        it."""
         opened: Piece | Manifest
         if isinstance(item, PieceName) and item.compacted:
             if (manifest := self._awaited_snapshots.get(item.attempt)) is None:
@@ -390,7 +394,8 @@ class Swarm:
     def _keep(self, item: Item, cached: Cached) -> None:
         self._cache.put(item, cached)
         if isinstance(cached.opened, Manifest):
-            self._assembler.give_up(cached.opened.attempt)  # Or the builder would wait for that.
+            # Otherwise the builder would wait for assembly.
+            self._assembler.give_up(cached.opened.attempt)
             self.pending.note_manifest(cached.opened)
         else:
             self._assembler.take_piece(cached.opened)
@@ -399,7 +404,8 @@ class Swarm:
         return await in_thread_if_large(len(data), None, self._open_signed, item, data)
 
     def _open_signed(self, item: Item, data: bytes | memoryview) -> Piece | Manifest:
-        """A manifest vouches for its pieces, even if the key that signed those has been retired."""
+        """Opens a signed item. A known manifest verifies its pieces, even if their key is
+        retired."""
         if isinstance(item, Attempt):
             return open_manifest(self._keys, item, data)
         if (manifest := self._building.get(item.attempt)) and item.index in manifest.pieces:
@@ -418,7 +424,7 @@ class Swarm:
             return
         if isinstance(message, PeerList):
             self._peers.take_list(source, message)
-            self._review_urgency()  # This relay may have been out of reach when it was last told.
+            self._review_urgency()  # This relay may have missed the last urgent report.
         elif isinstance(message, Lacking) and message.ahead_bytes:
             self.stalls.ask_ahead(message.series, message.ahead_bytes)
         elif isinstance(message, Lacking):
@@ -428,8 +434,8 @@ class Swarm:
             self.pending.add(source, message)
 
     async def _follow_the_log(self) -> None:
-        """Nobody will announce what is older than the oldest keyframe, or a restore has dropped.
-        And a new head can make urgent what is already awaited."""
+        """Abandons the fetches of versions that the log has released or a restore has dropped,
+        which nobody will announce. It also rechecks urgency, which a new head can change."""
         before = self._watcher.state
         await self._watcher.changes.until(lambda: self._watcher.state is not before)
         state = self._watcher.state
@@ -452,7 +458,7 @@ class Swarm:
         for item in self._fetcher.awaited:
             self._ask_relays_if_urgent(item)
 
-    # Serving peers.
+    # These methods serve peers.
 
     async def _read(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
         cached = self._cache.get(item)
@@ -461,6 +467,6 @@ class Swarm:
             yield block
 
     def _is_busy(self) -> bool:
-        """Returns whether this worker serves a version, and is taking in a later one."""
+        """Returns whether this worker serves a version, and is fetching a later one."""
         own = self._buffers.version
         return bool(own and (own < self._watcher.version or self.pending.live()))
