@@ -1,5 +1,5 @@
-"""The other end of `storage/requests.py`: the trainer's uploads of packs, and reads of single
-pieces, from a store or a relay, by those who keep no subscription."""
+"""This module is the server side of `storage/requests.py`. It takes the trainer's uploads of packs,
+and serves single pieces from a store or a relay to callers with no subscription."""
 
 import asyncio
 import contextlib
@@ -27,9 +27,10 @@ from weightrelay.storage.requests import Get, Part, Put, Refused, Room, Stored, 
 T = TypeVar("T")
 _Keep = Callable[[Pack], Awaitable[None]]
 
-_WRITING_BYTES = 96 << 20  # however many ranks send, and however slow the disk
-_STALLED_S = 2.0  # A frozen trainer must not keep that room from the next one.
-_LONGEST_S = 300.0  # that a channel may be idle, or take over one request
+# This bounds the uploads in memory, however many ranks send, and however slow the disk is.
+_WRITING_BYTES = 96 << 20
+_STALLED_S = 2.0  # A frozen trainer must not keep that memory from the next trainer.
+_LONGEST_S = 300.0  # A channel may be idle, or spend on one request, this long.
 
 
 class ItemServer:
@@ -39,14 +40,14 @@ class ItemServer:
         open_requests: OpenRequests,
         obtain: Callable[[Item], Awaitable[bytes | None]] | None = None,
     ) -> None:
-        """`obtain` returns an item, or sees that the cache has it."""
+        """Makes a server. `obtain` returns an item's bytes, or ensures that the cache has it."""
         self._obtain = obtain or cache.obtain
         self._cache = cache
         self._open_requests = open_requests
         self._writing = ByteSemaphore(_WRITING_BYTES)
 
     def put_route(self, name: str, check_and_keep: _Keep) -> ChannelRoute:
-        """`name` is that of the store, which confirms each pack with it."""
+        """Returns the route for uploads. The store confirms each pack with its `name`."""
         put = partial(self._put, name, check_and_keep)
         return ChannelRoute(requests.PUT_PATH, partial(self._serve, Put, put))
 
@@ -105,14 +106,16 @@ class ItemServer:
 
 
 async def _receive_data(channel: Channel, size_bytes: int) -> memoryview:
-    """Only meanwhile does the channel take data, so no caller can do without asking for room."""
+    """Receives a pack. The channel accepts large frames only during this call, so no caller can
+    bypass the memory limit."""
 
     def put_off() -> None:
         if not deadline.expired():
             deadline.reschedule(asyncio.get_running_loop().time() + _STALLED_S)
 
     try:
-        channel.allow_data(max(size_bytes, MAX_CALLER_FRAME_BYTES))  # It may send that much anyway.
+        # Any caller may send that much anyway.
+        channel.allow_data(max(size_bytes, MAX_CALLER_FRAME_BYTES))
         await channel.send([Room()])
         async with asyncio.timeout(_STALLED_S) as deadline:
             return expect(await requests.receive_long(channel, put_off), Part, channel.host).data
@@ -120,12 +123,12 @@ async def _receive_data(channel: Channel, size_bytes: int) -> memoryview:
         raise Unavailable("the pack stopped coming: send it again") from None
     finally:
         channel.allow_data(0)
-        if channel.pending_bytes():  # The channel would hold them after their room has been freed.
+        if channel.pending_bytes():  # Those bytes would stay in memory beyond their reservation.
             channel.close()
 
 
 async def _while_wanted(work: Awaitable[T], channel: Channel) -> T:
-    """The caller says nothing while it waits, and hangs up if it gives the request up."""
+    """Awaits `work`, but cancels it if the caller hangs up. A waiting caller sends nothing."""
 
     async def hang_up() -> NoReturn:
         await receive(channel)

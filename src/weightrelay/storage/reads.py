@@ -1,4 +1,4 @@
-"""Reads items from a node's disk in order to send them, with a bound on the memory that takes."""
+"""This module reads items from a node's disk in order to send them, in bounded memory."""
 
 import contextlib
 import os
@@ -19,12 +19,12 @@ from weightrelay.storage.damage import BLOCK_BYTES
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.pack_files import Extent
 
-_MOST_WHOLE = 16  # pieces that are in memory whole because they are being sent
-_LONGEST_JOB_S = 0.05  # A slow disk must not hold up the pieces that have been read.
+_MOST_WHOLE = 16  # At most this many pieces are in memory whole while they are being sent.
+_LONGEST_JOB_S = 0.05  # A slow disk must not delay the pieces that have been read.
 
 
 class _Place:
-    """It lives as long as any view that it has given, which a connection may hold for long."""
+    """This token lives as long as any large view that it has made, which a connection may hold."""
 
     def view(self, block: bytes) -> memoryview:
         if len(block) <= BLOCK_BYTES:
@@ -46,8 +46,8 @@ class DiskReads:
         self._whole = weakref.WeakSet[_Place]()
 
     async def blocks(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
-        """Gives a piece whole, which saves its receiver a copy. But once slow readers hold much
-        memory, the next ones get a block at a time."""
+        """Yields a piece as one block, which saves its receiver a copy. Once slow receivers hold
+        too many whole pieces, further reads use small blocks."""
         place, block_bytes = _Place(), BLOCK_BYTES
         if len(self._whole) < _MOST_WHOLE:
             self._whole.add(place)
@@ -59,8 +59,8 @@ class DiskReads:
                 yield place.view(block), is_last
 
     async def read_more(self, items: Sequence[Item], room_bytes: int) -> list[memoryview]:
-        """Reads the first of these in one job. It gives fewer or none at a failure, which `blocks`
-        then meets."""
+        """Reads the first few of these items in one job. After a failure it returns fewer or none,
+        and the caller's next `blocks` reports the error."""
         return await in_thread(None, self._read_more, items, room_bytes)
 
     def _read_more(self, items: Sequence[Item], room_bytes: int) -> list[memoryview]:
@@ -76,7 +76,7 @@ class DiskReads:
         return found
 
     def _places_of(self, items: Sequence[Item], room_bytes: int) -> list[_Packed]:
-        """Finds the first of these, as far as they fit and are known to lie in sound packs."""
+        """Locates the first few of these items, as far as they fit and are in undamaged packs."""
         files, places = self._blobs.files, []
         if len(set(items)) < len(items):  # A relay may have asked twice.
             return []
@@ -91,8 +91,11 @@ class DiskReads:
         return places
 
     def _read_packed(self, places: list[_Packed], until_s: float) -> list[memoryview]:
-        """Makes one read of each file, and hashes all in one call. The usual way makes a dozen
-        system calls for each piece, and after each of them the thread must wait for the GIL."""
+        """Reads each file once, and hashes all the pieces in one call.
+
+        Reading them singly takes a dozen system calls for each piece, and the thread waits for the
+        GIL after every call.
+        """
         found: dict[PieceName, memoryview] = {}
         for path, run in groupby(places, attrgetter("path")):
             found |= _read_extents(path, sorted(run, key=attrgetter("extent")))
@@ -106,7 +109,7 @@ class DiskReads:
 
 
 def _read_extents(path: str, places: list[_Packed]) -> dict[PieceName, memoryview]:
-    """Each piece gets a buffer of its own, and the bytes between them are dropped."""
+    """Reads each piece into a buffer of its own, and drops the bytes between the pieces."""
     found, buffers, end_bytes = {}, [], places[0].extent.start_bytes
     for name, _, extent in places:
         found[name] = np.empty(extent.size_bytes, np.uint8).data

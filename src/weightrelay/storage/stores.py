@@ -1,9 +1,8 @@
-"""The stores as one: ask them all, and go on when two different machines have agreed.
+"""This module is the stores' quorum client. It asks all the stores, and waits for two machines.
 
-Two addresses may lead to one store, so an answer counts for the store that it names. One that
-names none is taken to be the store that was asked.
-
-Two host names may lead to one machine, so the answers that count copies also name its kernel.
+Two addresses may lead to one store, so an answer counts for the store that it names, or else for
+the store that was asked. Two host names may lead to one machine, so each answer that counts as a
+copy also carries the boot id of the store's kernel.
 """
 
 import asyncio
@@ -65,15 +64,15 @@ _MARK_TIMEOUT_S = 2.0
 _MARK_HEDGE_S = 0.1
 _LAST_WORD_S = 1.0
 _HISTORY_BYTES = 16 << 20
-# Writes to a slow third store may run on behind up to here. Beyond, it fetches them from its peers.
+# Writes to a slow third store may lag by this much. Beyond that, it copies from the other stores.
 _STRAGGLING_BYTES = 32 << 20
 _STRAGGLER_MIN_BYTES = 1 << 20
 
 
 class Answerer(NamedTuple):
     store: str
-    # Of its machine's kernel, and after a space the address of any file server that has its data.
-    # Answers that vouch for nothing leave it out.
+    # This is the kernel's boot id, and after a space the address of any file server that has the
+    # store's data. Answers that confirm no copy leave it out.
     boot_id: str = ""
 
     @classmethod
@@ -81,7 +80,7 @@ class Answerer(NamedTuple):
         return cls(reply.decode(errors="replace"))
 
 
-_Work = Callable[[str], Awaitable[Answerer]]  # given a store's address
+_Work = Callable[[str], Awaitable[Answerer]]  # The argument is a store's address.
 
 
 class Stores:
@@ -97,7 +96,7 @@ class Stores:
         self.supply = Remote(self._sources)
 
     def announce(self, pending: PendingVersion) -> None:
-        """Only a hint, so nobody waits for it."""
+        """Tells the stores of a pending version. This is only a hint, so nobody waits for it."""
         for address in addresses_of(self._client.cluster.stores):
             told = self._client.request(
                 address, "PUT", "/pending", messages.encode(pending), timeout_s=_READ_TIMEOUT_S
@@ -105,7 +104,7 @@ class Stores:
             self._let_straggle(asyncio.ensure_future(told), 0)
 
     def record(self, publication: Publication, ranks_tags: set[int]) -> None:
-        """For the history. Only `close` waits for it."""
+        """Adds a publication to the stores' history in the background. Only `close` waits."""
         tag, *others = ranks_tags or [self._client.cluster.members_tag]
         body = messages.encode(replace(publication, members_tag=MIXED_MEMBERS if others else tag))
 
@@ -117,14 +116,14 @@ class Stores:
         self._let_straggle(self._recording, 0)
 
     async def publications(self, address: str) -> list[Publication]:
-        """All of one store's history."""
+        """Returns all of one store's history."""
         path = f"/history/{(1 << 63) - 1}/{HISTORY_VERSIONS}?cluster={self._client.cluster.cluster}"
         reply = await self._client.request(address, "GET", path, timeout_s=_READ_TIMEOUT_S)
         plain = packing.unpack(memoryview(reply), _HISTORY_BYTES, "a store's history")
         return messages.decode(plain, list[Publication])
 
     async def put(self, item: Item, data: bytes) -> None:
-        """Returns once two machines have fsynced it. Pieces that are put together share a pack."""
+        """Returns once two machines have fsynced the item. Concurrent pieces share a pack."""
         await self._packs.put(item, data)
 
     async def _put_pack(self, pack: Pack) -> None:
@@ -136,9 +135,9 @@ class Stores:
         )
 
     async def replicate(self, wish: Replicate) -> bool:
-        """Returns once two stores have the version and its whole chain in their durable stores.
+        """Waits until two stores durably hold the version and its whole chain.
 
-        It tells whether one of those is a bucket. The asker's own configuration may be too old to.
+        Returns whether either uses a bucket, which the caller's outdated configuration may not say.
         """
         answers: list[Progress] = []
 
@@ -150,7 +149,7 @@ class Stores:
         return any(progress.has_bucket for progress in answers)
 
     async def replicate_on_others(self, wish: Replicate, *, but: str) -> None:
-        """On two machines, without the store of that name."""
+        """Replicates a version on two machines, not counting the store named `but`."""
 
         async def ask(address: str) -> Answerer:
             stores = self._client.cluster.stores
@@ -162,11 +161,11 @@ class Stores:
         await self._on_two(ask)
 
     async def replicate_on_one(self, wish: Replicate) -> None:
-        """Raises Missing only if every store has said so."""
+        """Has any one store get the version. Raises Missing only if every store says so."""
         await self._sources.hedged(lambda at: self._replicate_on(at, wish), hedge_s=0.5)
 
     async def have_all_lost(self, attempt: Attempt) -> bool:
-        """Whether every store says that it can't get this version's chain. Silence is no answer."""
+        """Returns whether every store says that it can't get this chain. Silence doesn't count."""
         try:
             await self.replicate_on_one(Replicate(attempt))
         except Missing:
@@ -195,11 +194,11 @@ class Stores:
         await self._on_two(lambda at: retry(lambda: ask(at), self._timeout_s))
 
     async def prune(self, versions: int) -> None:
-        """Has the log release all that this many of the last versions don't need."""
+        """Has the log release everything that the last `versions` versions don't need."""
         await self._tell_two("POST", f"/prune/{versions}")
 
     async def quorum_read(self, timeout_s: float) -> LogState:
-        """Has two machines read the log. They remember it, and refuse one that has gone back."""
+        """Has two machines read the log. They save it, and refuse a log that has gone back."""
         states: list[LogState] = []
 
         async def read(address: str) -> Answerer:
@@ -236,7 +235,7 @@ class Stores:
         return list(states)
 
     async def commit_prepared(self, entry: Entry) -> None:
-        """Any one store will do."""
+        """Has any one store commit a prepared version."""
 
         def ask(at: str) -> Awaitable[bytearray]:
             body = messages.encode(entry)
@@ -247,7 +246,7 @@ class Stores:
         await retry(lambda: self._sources.hedged(ask, hedge_s=0.5), self._timeout_s)
 
     async def all_marks(self, *, but: str) -> list[Mark]:
-        """Of every store but the one of that name."""
+        """Returns the high-water mark of every store except `but`, or raises Unavailable."""
         marks: list[Mark] = []
 
         async def ask(store: StoreNode) -> None:
@@ -263,7 +262,7 @@ class Stores:
         return marks
 
     async def marks_in_reach(self, *, but: Collection[str]) -> list[Mark]:
-        """Of the stores that answer, but for those of these names."""
+        """Returns the high-water marks of the stores that answer, except those in `but`."""
         marks: list[Mark] = []
 
         async def ask(store: StoreNode) -> None:
@@ -278,14 +277,15 @@ class Stores:
     async def second_mark(
         self, *, but: str, own: LogState, counts: Callable[[LogState], Awaitable[bool]]
     ) -> Mark:
-        """Of any store that has caught up with the asker's `own` log, but the one of that name."""
+        """Returns the mark of any store, except `but`, that has caught up with the log `own`."""
 
         async def ask(address: str) -> Mark:
             if any(it.address == address and it.name == but for it in self._client.cluster.stores):
                 raise Unavailable("too few stores")
             try:
                 mark = await self.ask_mark(address)
-            except WeightRelayError as error:  # Not even BadLog says anything of this log.
+            except WeightRelayError as error:
+                # Even BadLog from that store says nothing of our log.
                 raise Unavailable(str(error)) from None
             if mark.store == but or not mark.caught_up or mark.seen.is_another_log(own):
                 raise Unavailable(f"{address}: it can give no second opinion")
@@ -296,7 +296,7 @@ class Stores:
         return await self._seconds.hedged(ask, hedge_s=_MARK_HEDGE_S)
 
     async def branches(self) -> dict[Branch, list[str]]:
-        """Returns what is set aside, each with the names of the stores that say so."""
+        """Returns the branches that are set aside, each with the stores that report it."""
         marks = sorted(await self.marks_in_reach(but=()), key=attrgetter("store"))
         if not marks:
             raise Unavailable("no store answers: start them")
@@ -304,9 +304,9 @@ class Stores:
         return {it: [mark.store for mark in marks if it in mark.set_aside] for it in found}
 
     def link_sources(self, *, but: Collection[str] = (), bucket: bool = False) -> list[Source]:
-        """Each store but those of these names. Those that have lately been silent come last.
+        """Returns a source of hash-chain links for each store not in `but`, silent stores last.
 
-        With `bucket`, each answers with its bucket's links in place of its disk's.
+        With `bucket`, each store answers with its bucket's links in place of its disk's.
         """
         query, timeout_s = ("?bucket", self._timeout_s) if bucket else ("", _MARK_TIMEOUT_S)
 
@@ -329,7 +329,7 @@ class Stores:
         return mark
 
     async def read_head(self, *, remember: bool = False) -> LogState:
-        """A read of the log for those who have no credentials for etcd."""
+        """Reads the log through a store, for callers that have no credentials for etcd."""
         nonce = secrets.token_bytes(NONCE_BYTES)
         _, state = await self._sources.hedged(
             lambda at: ask_head(self._client, at, nonce, _READ_TIMEOUT_S, remember=remember),
@@ -347,7 +347,7 @@ class Stores:
         await cancel(task for task, _ in self._stragglers)
 
     async def _replicate_on(self, address: str, wish: Replicate) -> Progress:
-        """Waits as long as the store is making progress, however much it has to fetch."""
+        """Has one store replicate a version, and waits for as long as the store makes progress."""
 
         async def ask() -> Progress:
             reply = await self._client.transfer(
@@ -364,16 +364,18 @@ class Stores:
         return progress
 
     async def _on_two_making_room(self, work: _Work, size_bytes: int = 0) -> None:
-        """One full disk should not cost every store its older versions, so no store gives those up
-        by itself. They do so when too few have room for a publish, which only the writer sees.
+        """Runs `work` on two machines, and has the stores free space if too few have room.
 
-        If that is not enough, the writer waits for the compaction that has the room. One that was
-        given up might never fit again, as the chain only grows, and publishing would end for good.
+        One full disk should not cost every store its older versions, so no store deletes those by
+        itself. Only the writer sees that too few stores have room for a publish, and asks them to.
+        If that is not enough, the writer waits for the compaction that has reserved the space. An
+        abandoned compaction might never fit again, as the chain only grows, which would end
+        publishing for good.
         """
         given_up: dict[str, Unavailable] = {}
 
         async def attempt(address: str) -> Answerer:
-            """A store that has used up one timeout gets no second while it stays silent."""
+            """Runs `work`, except on a store that has timed out once and is still silent."""
             if address in given_up and self._client.is_suspect(address):
                 raise given_up[address]
             try:
@@ -385,7 +387,7 @@ class Stores:
         for make_room in partial(self._tell_two, "POST", "/room"), self._finish_compaction:
             with contextlib.suppress(NoSpace):
                 return await self._on_two(attempt, size_bytes)
-            with contextlib.suppress(WeightRelayError):  # The last try tells what is wrong.
+            with contextlib.suppress(WeightRelayError):  # The last attempt reports the error.
                 await make_room()
         try:
             await self._on_two(attempt, size_bytes)
@@ -396,8 +398,10 @@ class Stores:
             raise NoSpace(f"{error}; {advice}" if advice else str(error)) from None
 
     async def _finish_compaction(self) -> None:
-        """It is given up only if the stores that have themselves said that they have no room for it
-        leave too few others. A silent one may well have the room."""
+        """Waits for two stores to finish their compaction, or abandons it if it can't fit.
+
+        Only a store's own NoSpace counts towards abandoning, since a silent store may have room.
+        """
         stores = self._client.cluster.stores
 
         async def ask(at: str) -> Answerer:
@@ -427,9 +431,10 @@ class Stores:
         await self._on_two(tell)
 
     async def _on_two(self, work: _Work, size_bytes: int = 0) -> None:
-        stores = self._client.cluster.stores  # The two are of one list, even if it changes.
+        # The quorum is of this one list, even if the membership changes.
+        stores = self._client.cluster.stores
         pending = {asyncio.ensure_future(work(store.address)): store for store in stores}
-        agreed: dict[StoreNode, str] = {}  # each with its boot id
+        agreed: dict[StoreNode, str] = {}  # The values are boot ids.
         errors: list[WeightRelayError] = []
         try:
             while count_machines(agreed) < COPIES:
@@ -442,7 +447,8 @@ class Stores:
                         answerer = task.result()
                         agreed[find_node(stores, answerer.store or asked.name)] = answerer.boot_id
                     except WeightRelayError as error:
-                        # One store's word is enough that the log has gone back, if it is its log.
+                        # One store suffices to show that the log has gone back, if it is that
+                        # store's log.
                         if isinstance(error, BadLog) and not isinstance(error, OtherLog):
                             raise
                         errors.append(error)
@@ -453,8 +459,11 @@ class Stores:
             self._let_straggle(task, max(size_bytes, _STRAGGLER_MIN_BYTES))
 
     def _let_straggle(self, task: asyncio.Future[Any], size_bytes: int) -> None:
-        """A large pack that finds no room is dropped itself. The older ones are nearly written, so
-        dropping those would leave a store that lags with no pack that it ever finishes."""
+        """Lets a request finish in the background, within a limit on the bytes outstanding.
+
+        A large new pack that doesn't fit is cancelled itself. The older packs are nearly written,
+        and cancelling those would keep a lagging store from ever finishing any pack.
+        """
         task.add_done_callback(mark_seen)
         self._stragglers = deque(pair for pair in self._stragglers if not pair[0].done())
         room_bytes = _STRAGGLING_BYTES - sum(size for _, size in self._stragglers)
@@ -476,10 +485,11 @@ async def ask_head(
     known: bytes = b"",
     send: Callable[..., Awaitable[bytearray]] | None = None,
 ) -> tuple[SignedHead, LogState]:
-    """With `remember`, the store gives its own read, with no second's, once that is on its disk.
+    """Reads the head from one store, and checks the store's signature.
 
-    If the state is still the `known` one, the store sends only its signature.
-    A late read keeps its connection, unless `send` takes the place of `Client.ask`.
+    With `remember`, the store saves its own read and returns it with no second store's
+    confirmation. If the state is still `known`, the store sends only its signature. A read that
+    times out keeps its connection, unless `send` replaces `Client.ask`.
     """
     query = "?remember" if remember else f"?known={state_tag(known)}" if known else ""
     reply = await (send or client.ask)(store, "POST", f"/head{query}", root, timeout_s=timeout_s)
@@ -489,11 +499,12 @@ async def ask_head(
 
 
 def count_machines(boot_ids: Mapping[StoreNode, str]) -> int:
-    """Stores that share a kernel or a file server count once, unless each has its `machine`."""
+    """Counts the distinct machines. Stores that share a kernel or a file server count once, unless
+    each has a `machine` setting."""
     return _count_machines(tuple(boot_ids.items()))
 
 
-@lru_cache(maxsize=256)  # It is asked five times for each pack.
+@lru_cache(maxsize=256)  # This is called five times for each pack.
 def _count_machines(pairs: tuple[tuple[StoreNode, str], ...]) -> int:
     boot_ids = dict(pairs)
 
@@ -524,6 +535,6 @@ def _too_few(errors: list[WeightRelayError]) -> WeightRelayError:
     for kind, enough in ((Forbidden, any), (NoSpace, any), (Missing, all)):
         if errors and enough(isinstance(error, kind) for error in errors):
             return kind(f"too few stores can hold this version: {reasons}")
-    if errors and all(isinstance(error, Declined) for error in errors):  # They are running.
+    if errors and all(isinstance(error, Declined) for error in errors):  # The stores are running.
         return Unavailable(f"too few stores can do it just now: {reasons}")
     return Unavailable(f"too few stores: start at least two, on different machines ({reasons})")
