@@ -1,1 +1,1 @@
-"""HTTP and TLS between nodes, from the keys and sockets up to hedged requests."""
+"""This package carries HTTP and TLS between nodes, from keys and sockets up to hedged requests."""

@@ -1,4 +1,4 @@
-"""Who may call a route: a role by its certificate, or a client by its API key."""
+"""This module authorizes calls to routes: a role by its certificate, or a client by its API key."""
 
 import base64
 import contextlib
@@ -13,13 +13,13 @@ from weightrelay.net.refusals import refusal
 from weightrelay.runtime import metrics
 
 Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
-# By who may call them: there is no way to add a route without saying.
+# Routes are keyed by who may call them, so no route can be added without saying.
 Routes = Mapping[tuple[str, ...], Iterable[web.RouteDef | ChannelRoute]]
 
-# Beside the roles, two more kinds of caller: whoever has an API key, and anyone at all.
+# Besides the roles there are two more kinds of caller: whoever has an API key, and anyone at all.
 API_KEY = "api key"
 ANYONE = "anyone"
-# Beside the workers' role, it narrows that to the hosts of this node's own replica.
+# Listed with the workers' role, this narrows that role to the hosts of this node's own replica.
 OWN_REPLICA = "this replica's hosts"
 WATCHERS = (*Role, API_KEY)
 
@@ -42,7 +42,7 @@ def guarded(keys: Keyring, callers: tuple[str, ...], handler: Handler) -> Handle
 
 
 def may_speak_for(keys: Keyring, replica: str | None, names: Collection[str]) -> bool:
-    """Whether a certificate with these host names may speak for a host of that replica."""
+    """Returns whether a certificate with these host names may speak for that replica's hosts."""
     return keys.name_of_hosts(replica) in (*names, Role.WORKER.host_name)
 
 
@@ -62,7 +62,7 @@ def forbidden(role: str | None, callers: tuple[str, ...]) -> Forbidden:
 
 
 def _api_key_of(request: web.Request) -> str:
-    """A browser can't send a bearer token, so it gives the key as a password, with any name."""
+    """Returns the API key. A browser can't send a bearer token, so it sends a basic password."""
     scheme, _, value = request.headers.get("Authorization", "").partition(" ")
     if scheme.lower() == "basic":
         with contextlib.suppress(ValueError):
@@ -71,7 +71,7 @@ def _api_key_of(request: web.Request) -> str:
 
 
 def _ask_for_api_key(request: web.Request, keys: Keyring) -> web.Response:
-    """Only the monitor, which changes nothing, has a browser ask for the key and remember it."""
+    """Returns a 401. Only the monitor, which changes nothing, has a browser prompt for the key."""
     reply = refusal(request, 401, Forbidden("send a valid API key: `Authorization: Bearer KEY`"))
     is_monitor = keys.role is Role.OPERATOR
     reply.headers["WWW-Authenticate"] = 'Basic realm="weightrelay"' if is_monitor else "Bearer"

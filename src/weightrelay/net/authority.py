@@ -1,4 +1,4 @@
-"""Makes and rotates a cluster's keys. See docs/security.md.
+"""This module makes and rotates a cluster's keys. See docs/security.md.
 
 Every secret belongs to a numbered *generation*, kept in `authority/`, which no node needs. The
 other folders are derived: `trust/` from all generations, and each role's from one of them.
@@ -47,10 +47,11 @@ from weightrelay.runtime.writing import output_file, write_at
 # No node's clock can be so wrong that it finds a certificate not yet valid.
 _VALID_FROM = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 _VALID_FOR = datetime.timedelta(days=3650)
-# etcd admits anyone whom its authority has signed, so it has one of its own.
+# etcd admits anyone whom its certificate authority has signed, so it has a separate authority.
 _OF_ETCD = "etcd-ca.pem"
 _AUTHORITIES = ("ca.pem", _OF_ETCD)
-_RETIRED = "retired-etcd.pem"  # a certificate by which to see that etcd admits the old keys no more
+# This certificate is for testing that etcd no longer admits the old keys.
+_RETIRED = "retired-etcd.pem"
 
 
 class Authority:
@@ -70,7 +71,8 @@ class Authority:
         self.key_listed_replicas()
 
     def add_generation(self) -> None:
-        """Everyone is to trust it before anyone uses it."""
+        """Makes a generation and adds it to `trust/`. All nodes must trust it before any uses
+        it."""
         number = max((int(folder.name) for folder in self._secrets.glob("[0-9]*")), default=0) + 1
         self._check_present()
         generations = self._generations() if number > 1 else []
@@ -98,7 +100,7 @@ class Authority:
         write_text(self._folder / "client" / "api-key", (newest / "api-key").read_text())
 
     def key_listed_replicas(self) -> None:
-        """From now on, only a worker that has such a replica's certificate can be its host."""
+        """Issues each listed replica a certificate, which its hosts must have from then on."""
         listed = {node.replica for node in self._cluster.workers if node.replica}
         keyed = set(keyed_replicas(self._folder))
         for replica in sorted(listed - keyed):
@@ -119,12 +121,12 @@ class Authority:
             write_text(self._folder / replica_folder(replica) / SHARED_KEYS, shared.read_text())
 
     def _write_shared_keys(self) -> None:
-        """One of each generation, so that workers have one in common throughout a rotation."""
+        """Writes one key of each generation, so workers have one in common during a rotation."""
         keys = _hex_lines(map(_shared_key, self._generations()))
         write_text(self._folder / Role.WORKER / SHARED_KEYS, "".join(keys))
 
     def name_new_hosts(self) -> None:
-        """Issues again if a configured host is in no certificate. Only then are secrets needed."""
+        """Reissues certificates if a configured host is in none. Only then are secrets needed."""
         for role in Role:
             for host in self._hosts(role):
                 if _Identity.read(self._folder / role / "tls.pem").names(host):
@@ -145,10 +147,10 @@ class Authority:
         return [split_address(address)[0] for address in addresses.get(role, [])]
 
     def retire(self, endorsed: Sequence[bytes] = ()) -> None:
-        """Forgets every generation but the newest, and all they signed but what is `endorsed`.
+        """Distrusts every generation but the newest, and all that they signed unless `endorsed`.
 
-        The log that was asked may not be the one that has the versions. So nothing is destroyed
-        that it takes to read them: the trainer's public keys stay in `authority/`.
+        The log that was asked may not be the log that has the versions. So nothing is destroyed
+        that is needed to read them: the trainer's public keys stay in `authority/`.
         """
         self.check_switched()
         *retired, newest = self._generations()
@@ -174,7 +176,7 @@ class Authority:
             raise BadConfig("the new keys are not in use yet: run `weightrelay rotate switch`")
 
     def etcd_context(self, generation: int, *, as_if_retired: bool = False) -> ssl.SSLContext:
-        """For a client of etcd with the keys of the oldest generation (0) or the newest (-1)."""
+        """Returns a context for a client of etcd, of the oldest generation (0) or newest (-1)."""
         generations = self._generations()
         trusted = generations[-1:] if as_if_retired else generations
         own = [_Identity.read(each / _OF_ETCD).certificate_pem for each in trusted]
@@ -185,7 +187,7 @@ class Authority:
             return tls_context(ssl.PROTOCOL_TLS_CLIENT, identity, authorities)
 
     def retired_etcd_context(self) -> ssl.SSLContext | None:
-        """For one that has the keys that were last retired, if `authority/` can be read here."""
+        """Returns a context with the last retired keys, if `authority/` can be read here."""
         if not os.access(path := self._secrets / _RETIRED, os.R_OK):
             return None
         return tls_context(ssl.PROTOCOL_TLS_CLIENT, path, self._folder / "trust" / _OF_ETCD)
@@ -200,7 +202,7 @@ class Authority:
             )
 
     def _generations(self) -> list[Path]:
-        """Those that are trusted now. A copy of `authority/` may have brought back retired ones."""
+        """Returns the trusted generations. A copy of `authority/` may include retired ones."""
         folders, path = self._folders(), self._folder / "trust" / "ca.pem"
         if not path.exists():
             return folders
@@ -219,7 +221,7 @@ class Authority:
         return sorted(self._secrets.glob("[0-9]*"), key=lambda folder: int(folder.name))
 
     def _added_by_the_operator(self, name: str) -> list[str]:
-        """An etcd that clusters share has its certificate from another authority than ours."""
+        """Returns the authorities that the operator has added, as for an etcd that is shared."""
         own = [_Identity.read(each / name).certificate for each in self._folders()]
         with contextlib.suppress(FileNotFoundError, ValueError):
             held = x509.load_pem_x509_certificates((self._folder / "trust" / name).read_bytes())
@@ -228,14 +230,14 @@ class Authority:
         return []
 
     def _trusted_again(self) -> list[bytes]:
-        """Retired keys that the operator has put back. Only `retire` checks that they can go."""
+        """Returns retired keys that the operator has put back. Only `retire` may drop them."""
         trusted = keys_if_any(self._folder / "trust" / f"{Role.TRAINER}.pub")
         return [key for key in keys_if_any(self._secrets / RETIRED_TRAINER_KEYS) if key in trusted]
 
     def _write_trust(
         self, generations: list[Path], retired: Sequence[bytes] = (), endorsed: Sequence[bytes] = ()
     ) -> None:
-        """No endorsement is dropped, since it couldn't be made again once its key is retired."""
+        """Writes `trust/`. It keeps every endorsement, which a retired key couldn't make again."""
         before = keys_if_any(self._folder / "trust" / f"{Role.TRAINER}.pub")
         endorsed = [*filter(is_endorsement, before), *endorsed]
 
@@ -304,7 +306,7 @@ class _Identity:
 
     @property
     def pem(self) -> str:
-        """Certificate and key in one file, so that one rename replaces both."""
+        """Returns certificate and key together, so that one rename of a file replaces both."""
         key = self.key.private_bytes(
             serialization.Encoding.PEM,
             serialization.PrivateFormat.PKCS8,
@@ -329,7 +331,7 @@ def _draft(
 
 
 def _name(unit: str) -> x509.Name:
-    """It has no common name, which etcd's gateway would take for a user's."""
+    """Returns a name with no common name, which etcd's gateway would take for a user's."""
     parts = {NameOID.ORGANIZATION_NAME: "weightrelay", NameOID.ORGANIZATIONAL_UNIT_NAME: str(unit)}
     return x509.Name([x509.NameAttribute(oid, value) for oid, value in parts.items()])
 

@@ -1,4 +1,4 @@
-"""A server's large bodies, read a block at a time."""
+"""This module reads a large request body, a block at a time."""
 
 import asyncio
 from collections.abc import Callable
@@ -14,7 +14,8 @@ async def read_body(
     stalled_s: float = 60.0,
     take_room: Callable[[int], None] = lambda _: None,
 ) -> bytes:
-    """aiohttp's own copies a large one three times, and keeps one that is cut short in a cycle."""
+    """Reads a body. aiohttp's own reader copies a large body three times, and keeps a truncated
+    body alive in a reference cycle."""
     blocks, size_bytes = list[bytes](), 0
     try:
         async with asyncio.timeout(stalled_s) as deadline:

@@ -1,8 +1,8 @@
-"""Carries batches of messages both ways, for as long as its connection lasts.
+"""This module defines a *channel*, a connection that carries batches of messages both ways.
 
-A batch is one message of the pump. Its head is the batch in MessagePack. If the batch ends with
-messages whose field `data` is a memoryview, as a `Block`'s is, then each of those travels as a
-body, which neither end copies. A batch can have 32 of them.
+A batch is one message of the pump (`pump.py`). Its head is the batch in MessagePack. If the batch
+ends with messages whose field `data` is a memoryview, as a `Block`'s is, then each such field
+travels as a body, which neither end copies. A batch can have 32 bodies.
 """
 
 import contextlib
@@ -23,16 +23,17 @@ from weightrelay.runtime.waiting import Notifier
 
 T = TypeVar("T")
 
-# Of a batch without its `data`.
+# These limit a batch without its `data`.
 MAX_FRAME_BYTES, MAX_CALLER_FRAME_BYTES = 8 << 20, 1 << 20
 
-_BYTE_COUNTS = struct.Struct("120xQQ")  # acknowledged and received, in Linux's `tcp_info`
+# These are the acknowledged and received bytes in Linux's `tcp_info`.
+_BYTE_COUNTS = struct.Struct("120xQQ")
 _SO_MAX_PACING_RATE = 47
-_IDLE_S, _IDLE_BYTES_PER_S = 3.0, 2000  # room for heartbeats
+_IDLE_S, _IDLE_BYTES_PER_S = 3.0, 2000  # A channel with only heartbeats counts as idle.
 
 
 class Channel:
-    """Sending and receiving raise Unavailable once its connection has ended."""
+    """This is one end of a channel. Sending and receiving raise Unavailable once it has ended."""
 
     def __init__(
         self,
@@ -41,28 +42,31 @@ class Channel:
         is_trusted: Callable[[], bool],
         is_current: Callable[[], bool],
     ) -> None:
-        """It may outlast the other end's certificate, so `is_trusted` is asked at every message.
+        """Wraps a connection. `is_trusted` is asked at every message, since the connection may
+        outlast the other end's certificate.
 
-        Whatever is on its way when it ends is sent again. So if this end has a new certificate,
-        and `is_current` is false, it ends at an idle moment, before the old one is retired.
+        Whatever is in flight when a channel ends must be sent again. So if this end has a new
+        certificate, and `is_current` is false, the channel ends at an idle moment, before the old
+        certificate is retired.
         """
-        self.host = host  # of the other end
+        self.host = host  # This is the other end's host.
         self._connection = connection
         self.sockets = [connection.socket]  # A simulated channel has none.
         self._is_trusted, self._is_current = is_trusted, is_current
-        self._counted: tuple[float, int] | None = None  # when, and the bytes carried by then
+        # This is the time of the last count, and the bytes carried by then.
+        self._counted: tuple[float, int] | None = None
         self._news = Notifier()
         connection.on_news = self._news.announce
 
     async def send(self, batch: Sequence[object]) -> None:
-        """Queues it whole, and then waits while the other end is slow to read."""
+        """Queues the whole batch, and then waits while the other end is slow (backpressure)."""
         tail: list[Any] = [*takewhile(_fills_a_body, reversed(batch))][::-1]
         emptied = (replace(message, data=b"") for message in tail)
         head = messages.encode([*batch[: len(batch) - len(tail)], *emptied])
         await self._send(head, *(message.data for message in tail), is_ahead=False)
 
     async def send_ahead(self, batch: Sequence[object]) -> None:
-        """For a small batch. It overtakes what `send` has queued, and nothing overtakes it."""
+        """Sends a small batch ahead of what `send` has queued. Nothing overtakes such a batch."""
         await self._send(messages.encode(batch), is_ahead=True)
 
     async def receive(self, kind: type[T]) -> T:
@@ -83,37 +87,37 @@ class Channel:
         return batch
 
     def allow_data(self, size_bytes: int) -> None:
-        """From now on, a batch with more `data` ends the connection before the excess is read."""
+        """Limits `data`. A batch with more ends the connection before the excess is read."""
         self._connection.allow_bodies(max(size_bytes, 1))
 
     def close(self) -> None:
-        """What is unsent is dropped. Whoever opened or accepted it does this at the end."""
+        """Closes the channel, and drops unsent data. Whoever opened or accepted it calls this."""
         self._connection.close()
 
     def is_outdated(self) -> bool:
-        """Whether this end has been given a new certificate since the connection was made."""
+        """Returns whether this end has got a new certificate since the connection was made."""
         return not self._is_current()
 
     def use_for_link(self) -> None:
-        """Across the link, BBR rides out loss. Within a region it would only cost CPU."""
+        """Switches to BBR, which tolerates loss on the link but only costs CPU in a region."""
         use_bbr(self._connection.socket)
 
     def set_pace(self, bytes_per_s: float) -> None:
-        """Limits what this end sends. Infinity lifts the limit."""
+        """Rate-limits what this end sends. Infinity lifts the limit."""
         rate = struct.pack("Q", int(min(max(bytes_per_s, 1), (1 << 64) - 1)))
-        with contextlib.suppress(OSError):  # It has just been closed.
+        with contextlib.suppress(OSError):  # The socket has just been closed.
             self._connection.socket.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, rate)
 
     def arrived_bytes(self) -> int:
-        """By the kernel's count, which shows progress in the middle of a frame too."""
+        """Returns the kernel's count of received bytes, which grows within a frame too."""
         return self._delivered_and_arrived_bytes()[1]
 
     def delivered_bytes(self) -> int:
-        """Those that the other end's kernel has acknowledged."""
+        """Returns the bytes that the other end's kernel has acknowledged."""
         return self._delivered_and_arrived_bytes()[0]
 
     def pending_bytes(self) -> int:
-        """Of `data` that has arrived, whole or in part, and that `receive` has yet to give."""
+        """Returns the bytes of `data` that have arrived, and that `receive` has yet to return."""
         return self._connection.pending_bytes()
 
     async def _send(self, head: bytes, *bodies: memoryview, is_ahead: bool) -> None:
@@ -150,9 +154,10 @@ def _fills_a_body(message: Any) -> bool:
 
 
 class ChannelRoute(NamedTuple):
-    """A route at which callers open a channel, which lasts as long as `handler`."""
+    """This is a route at which callers open a channel, which lasts as long as `handler`."""
 
     path: str
     handler: Callable[[Channel], Awaitable[None]]
-    data_bytes: int = 0  # the longest `data` that a caller may send
-    check: Callable[[], None] = lambda: None  # If it raises, the caller is refused with that.
+    data_bytes: int = 0  # This is the longest `data` that a caller may send.
+    # If this raises, the caller is refused with that error.
+    check: Callable[[], None] = lambda: None

@@ -1,6 +1,6 @@
-"""A connection pool of channels, each of which carries one request at a time.
+"""This module pools channels, each of which carries one request at a time.
 
-So a request is given up by closing its channel, which frees what both ends hold for it.
+So a request is cancelled by closing its channel, which frees what both ends hold for it.
 """
 
 from collections.abc import Awaitable, Callable
@@ -12,11 +12,11 @@ from weightrelay.net.channel import Channel
 
 T = TypeVar("T")
 
-Talk = Callable[[Channel], Awaitable[T]]  # one request and all of its reply
+Talk = Callable[[Channel], Awaitable[T]]  # A `Talk` sends one request and reads all of its reply.
 
 
 class ChannelPool:
-    """To one route of one node."""
+    """This pool holds the channels to one route of one node."""
 
     def __init__(
         self, address: str, connect: Callable[[], AbstractAsyncContextManager[Channel]]
@@ -26,7 +26,8 @@ class ChannelPool:
         self._closings: dict[Channel, AsyncExitStack] = {}
 
     async def use(self, talk: Talk[T]) -> T:
-        """The other node may have closed an idle channel, so `talk` must be safe to repeat."""
+        """Runs `talk`, which must be idempotent, since it is retried if an idle channel was
+        closed."""
         while self._idle:
             if (channel := self._idle.pop()).is_outdated():
                 await self._close(channel)

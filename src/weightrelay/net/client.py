@@ -1,4 +1,4 @@
-"""Requests to other nodes, any of which may be dead, frozen, slow or wrong."""
+"""This module sends requests to other nodes, any of which may be dead, frozen, slow or wrong."""
 
 import asyncio
 import contextlib
@@ -31,7 +31,7 @@ from weightrelay.runtime.tasks import cancel, mark_seen
 from weightrelay.runtime.waiting import Notifier
 
 T = TypeVar("T")
-Post = Callable[[str, bytes], Awaitable[bytearray]]  # of a path and a body
+Post = Callable[[str, bytes], Awaitable[bytearray]]  # The arguments are a path and a body.
 
 
 class PostWithHeaders(Protocol):
@@ -42,21 +42,22 @@ class PostWithHeaders(Protocol):
 
 _SMALL_REPLY_BYTES = 4 << 20
 _LINGER_S, _MOST_LINGERING = 5.0, 16
-_LARGE_BODY_BYTES = 1 << 20  # Beyond this, aiohttp is to send it a block at a time.
+_LARGE_BODY_BYTES = 1 << 20  # aiohttp sends a larger body a block at a time.
 
 
 class Client:
-    """A process's connections. While it is open, its members and its keys follow their files."""
+    """This holds a process's connections. While open, it reloads its members and keys from disk."""
 
     def __init__(
         self, cluster: Cluster, keys: Keyring, node: Node | None = None, *, needs_ready: bool = True
     ) -> None:
-        """`node` is the one that this process runs, if any.
+        """Makes a client. `node` is the node that this process runs, if any.
 
-        Without `needs_ready`, a long request is waited for as long as its node is running.
+        Without `needs_ready`, a long request is waited for as long as its server is running, even
+        if the server is not ready.
         """
         self.keys = keys
-        self.cluster = cluster  # with the members of the moment
+        self.cluster = cluster  # This always has the current members.
         self.member_changes = Notifier()
         self._node = node
         self._roles = _roles_in(cluster)
@@ -67,7 +68,8 @@ class Client:
         self._pools = [self._pool, self._control_pool, self._replica_pool]
         probe = partial(self.request, method="GET", path="/readyz" if needs_ready else "/healthz")
         self._liveness = Liveness(self._roles, probe)
-        self._channel_pools: dict[tuple[str, str], ChannelPool] = {}  # by address and path
+        # The keys are address and path.
+        self._channel_pools: dict[tuple[str, str], ChannelPool] = {}
         self._lingering: list[asyncio.Future[bytearray]] = []
         self._is_closed = False
 
@@ -88,24 +90,24 @@ class Client:
     async def _follow_members(self) -> None:
         async for cluster in follow(self.cluster, self._node):
             self.cluster = cluster
-            # Those that left keep their roles, or a worker could answer a retry in their place.
+            # Former members keep their roles, or a worker could answer a retry in their place.
             self._roles |= _roles_in(cluster)
             self.member_changes.announce()
         await asyncio.Event().wait()  # The configuration came from no file.
 
     def introduce(self, address: str, role: Role) -> None:
-        """For a peer that the configuration doesn't list."""
+        """Records the role of a peer that the configuration doesn't list."""
         self._roles[address] = role
 
     def role_at(self, address: str) -> Role:
-        """Whose certificate it must show. Workers join without being listed."""
+        """Returns the role whose certificate an address must show. Unlisted ones are workers."""
         return self._roles.get(address, Role.WORKER)
 
     def _name_of(self, peer: Role, in_replica: bool) -> str:
         return self.keys.name_of_hosts(self.keys.replica) if in_replica else peer.host_name
 
     def _is_worker(self, host: str, port: int) -> bool:
-        """A URL's host is in lower case, however the configuration spells it."""
+        """Returns whether an address is a worker's. A URL's host is always in lower case."""
         return f"{host}:{port}" not in map(str.lower, self._roles)
 
     def url(self, address: str) -> str:
@@ -123,7 +125,7 @@ class Client:
         in_replica: bool = False,
         keep_alive: bool = True,
     ) -> bytearray:
-        """With `in_replica`, the server must show that it is a host of this node's replica."""
+        """Sends a request. With `in_replica`, the server must be a host of this node's replica."""
         pool = self._replica_pool if in_replica else self._pool
         headers = None if keep_alive else {"Connection": "close"}
         return await self._send(pool, address, method, path, body, timeout_s, limit_bytes, headers)
@@ -131,10 +133,10 @@ class Client:
     async def ask(
         self, address: str, method: str, path: str, body: bytes | None = None, *, timeout_s: float
     ) -> bytearray:
-        """A small question that controls the rest, on a marked connection of its own.
+        """Sends a small control request, on a separate connection that is marked as low-latency.
 
-        If the asker gives up, the answer is still read, since that keeps the connection. A node
-        that is late for want of CPU would otherwise be given a handshake to do for each question.
+        If the caller gives up, the answer is still read, since that keeps the connection. A node
+        that is late for lack of CPU would otherwise have to do a handshake for each request.
         """
         sent = self._send(
             self._control_pool,
@@ -157,7 +159,7 @@ class Client:
         return reply.result()
 
     def apart(self, address: str) -> PostWithHeaders:
-        """For requests that share no connection with any others, and have no timeout."""
+        """Returns a function for requests that have their own connections, and no timeout."""
         self._pools.append(pool := _ConnectionPool(make_socket, self._resolver))
         return lambda path, body, headers=None: self._send(
             pool, address, "POST", path, body, None, _SMALL_REPLY_BYTES, headers
@@ -179,7 +181,7 @@ class Client:
         limit_bytes: int,
         headers: dict[str, str] | None = None,
     ) -> bytearray:
-        if self._is_closed:  # A probe or a shared fetch may outlive its askers.
+        if self._is_closed:  # A probe or a shared fetch may outlive its callers.
             raise Unavailable(f"{address}: this client has been closed")
         peer = self.role_at(address)
         tls = self.keys.client_context(peer)
@@ -202,7 +204,7 @@ class Client:
                     check_reply(address, response.headers)
                 if response.status != 200:
                     raise error_in(address, response.status, await response.content.read(2048))
-                # Chunks can be made costly to parse, and only stores and etcd need them.
+                # Chunked replies can be made costly to parse, and only stores and etcd need them.
                 if response.content_length is None and peer in (Role.RELAY, Role.WORKER):
                     raise Corrupt(f"{address}: its reply has no length")
                 return await self._read(address, response, limit_bytes)
@@ -216,14 +218,14 @@ class Client:
         *,
         limit_bytes: int = _SMALL_REPLY_BYTES,
     ) -> bytearray:
-        """A request that may take long. It is given up within seconds if the node falls silent."""
+        """Sends a request that may take long. It fails within seconds if the node falls silent."""
         async with self._liveness.watched(address):
             return await self.request(
                 address, method, path, body, timeout_s=None, limit_bytes=limit_bytes
             )
 
     async def exchange(self, address: str, path: str, talk: Talk[T], data_bytes: int = 0) -> T:
-        """Like `transfer`, but over a channel that is kept for the next: see `ChannelPool`."""
+        """Acts like `transfer`, but over a pooled channel: see `ChannelPool`."""
         if (address, path) not in self._channel_pools:
             connect = partial(self.connect, address, path, HANDSHAKE_S, data_bytes=data_bytes)
             self._channel_pools[address, path] = ChannelPool(address, connect)
@@ -237,7 +239,7 @@ class Client:
         return reply
 
     def hear(self, address: str) -> None:
-        """Bytes have come from that node, so it need not be asked whether it is still there."""
+        """Records that bytes have come from a node, so that it needs no liveness probe."""
         self._liveness.hear(address)
 
     @contextlib.asynccontextmanager
@@ -250,7 +252,7 @@ class Client:
         data_bytes: int = 0,
         in_replica: bool = False,
     ) -> AsyncIterator[Channel]:
-        """`timeout_s` is for opening it. Closing it doesn't wait for the other node.
+        """Opens a channel within `timeout_s`. Closing it doesn't wait for the other node.
 
         `data_bytes` is the longest `data` that the other node may send.
         """
@@ -265,7 +267,7 @@ class Client:
                 )
                 try:
                     channel = await dial(call, self.keys, peer, address, path, data_bytes)
-                except Unanswered:  # HTTP can tell why: any release answers it.
+                except Unanswered:  # HTTP can tell why, since any release answers it.
                     await self.request(address, "GET", "/healthz", timeout_s=None)
                     raise
                 except Declined:
@@ -289,7 +291,8 @@ class Client:
 
     @contextlib.contextmanager
     def _blaming(self, address: str) -> Iterator[None]:
-        """Python's resolver raises UnicodeError for a host with an empty or overlong label."""
+        """Turns network errors into Unavailable. Those include UnicodeError, which Python's
+        resolver raises for a host with an empty or overlong label."""
         try:
             yield
         except (aiohttp.ClientError, HttpProcessingError, OSError, UnicodeError) as error:
@@ -304,7 +307,7 @@ class Client:
 
 
 class _ConnectionPool:
-    """Lets the connections that a burst opened expire.
+    """This pool lets the extra connections that a burst opened expire.
 
     An aiohttp session uses its idle connections in turn, so it keeps as many as were ever needed at
     once. Here a session has at most one to each address, and the first free session is used.
@@ -346,7 +349,7 @@ def _new_session(sockets: aiohttp.SocketFactoryType, resolver: Resolver) -> aioh
         timeout=aiohttp.ClientTimeout(),
         skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding", "Content-Type"),
         auto_decompress=False,
-        cookie_jar=aiohttp.DummyCookieJar(),  # or a hostile node could fill a real one
+        cookie_jar=aiohttp.DummyCookieJar(),  # A hostile node could fill a real jar.
         read_bufsize=1 << 20,
     )
 

@@ -1,7 +1,7 @@
-"""Nodes of two releases that can't work together refuse each other, and say why.
+"""This module makes nodes of incompatible releases refuse each other, and say why.
 
 Each request between nodes, and each reply, carries the protocol's number. Both ends check it, since
-an older end doesn't know what a newer one has changed. Routes that outsiders call need no number.
+an older end doesn't know what a newer end has changed. Routes that outsiders call need no number.
 """
 
 from collections.abc import Mapping
@@ -22,7 +22,7 @@ CLUSTER_HEADER, CLUSTER_ID_HEADER = "Weightrelay-Cluster", "Weightrelay-Cluster-
 
 
 class OtherRelease(Declined):
-    """Callers turn to another node or try again, as the one that refused may soon be upgraded."""
+    """The other node has another protocol. Callers retry, since it may soon be upgraded."""
 
 
 def check_server(address: str, protocol: int | None) -> None:
@@ -53,7 +53,8 @@ def for_this_protocol(handler: Handler) -> Handler:
 
 
 def for_this_cluster(cluster: Cluster) -> Middleware:
-    """Without keys, nothing else shows that an address has passed to another cluster's node."""
+    """Returns middleware that refuses requests for another cluster. Without keys, nothing else
+    shows that an address has passed to another cluster's node."""
 
     @web.middleware
     async def check(request: web.Request, handler: Handler) -> web.StreamResponse:

@@ -1,4 +1,4 @@
-"""Bytes that mean nothing, by which `weightrelay doctor` measures the way to a store or a relay."""
+"""This module sends random bytes, by which `weightrelay doctor` measures a link's bandwidth."""
 
 import asyncio
 import contextlib
@@ -20,7 +20,7 @@ _LONGEST_S = 6.0
 
 
 class Filler:
-    """Serves one doctor at a time, so that a fleet's worth can't crowd out the versions."""
+    """This class serves one doctor at a time, so that many at once can't crowd out the versions."""
 
     def __init__(self) -> None:
         self._room = asyncio.Semaphore(_STREAMS)
@@ -41,7 +41,8 @@ class Filler:
 
 @cache
 def _noise() -> bytes:
-    return os.urandom(256 << 10)  # A link that compresses gains as little from pieces.
+    # Like pieces, random bytes gain nothing from a link that compresses.
+    return os.urandom(256 << 10)
 
 
 async def measure_bits_per_s(
@@ -60,7 +61,7 @@ async def measure_bits_per_s(
             check_reply(address, response.headers)
             if response.status != 200:
                 raise Declined("it is being measured by another host")
-            # In steps that grow with the speed, so that neither end of its range is coarse.
+            # The reads grow with the speed, so the count is fine enough for slow and fast links.
             while block := await response.content.read(max(4096, received_bytes >> 8)):
                 received_bytes += len(block)
                 await asyncio.sleep(began_s + 8 * received_bytes / limit_bits_per_s - now_s())

@@ -1,4 +1,5 @@
-"""Hedged requests: asking one of several nodes that can all answer, and another if it is slow."""
+"""This module hedges requests: it asks one of several equivalent nodes, and another if it is
+slow."""
 
 import asyncio
 import math
@@ -15,16 +16,16 @@ from weightrelay.runtime.tasks import cancel
 
 T = TypeVar("T")
 
-Pick = Callable[[Cluster], Sequence[str]]  # some of its members' addresses
+Pick = Callable[[Cluster], Sequence[str]]  # A `Pick` selects some of the members' addresses.
 _ASK_AGAIN_S = 0.25
 _TIMES_USUAL, _MOST_PATIENCE_S = 8, 1.0
 
 
 class Patience:
-    """How long to wait for one node before asking another.
+    """This class computes how long to wait for one node before asking another.
 
-    If most answers are slow, the cores or the network are full, and more questions would make them
-    slower still. A node that is silent gives no answer, and so adds nothing to the wait.
+    If most answers are slow, the cores or the network are saturated, and more requests would make
+    them slower still. A node that is silent gives no answer, and so adds nothing to the wait.
     """
 
     def __init__(self) -> None:
@@ -38,7 +39,7 @@ class Patience:
 
 
 class Sources:
-    """Nodes of which any one will do."""
+    """This is a set of nodes of which any one can answer a request."""
 
     def __init__(self, client: Client, pick: Pick, first: int = 0) -> None:
         self.client = client
@@ -46,12 +47,13 @@ class Sources:
         self._picked_from = client.cluster
         self._order = rotated(pick(client.cluster), first)
         self._passed_over_at_s = -math.inf
-        self._under_way = Counter[str]()  # requests, by address
-        self._spent_s = defaultdict[str, float](float)  # on those that have ended
+        self._under_way = Counter[str]()  # This counts the requests in flight, by address.
+        # This is the time spent on finished requests.
+        self._spent_s = defaultdict[str, float](float)
 
     @property
     def addresses(self) -> list[str]:
-        """In the order in which they are asked. A new member starts at the back."""
+        """Returns the addresses in the order in which they are asked. A new member comes last."""
         if self._picked_from is not self.client.cluster:
             self._picked_from = self.client.cluster
             listed = self._pick(self._picked_from)
@@ -63,7 +65,8 @@ class Sources:
             self._order = rotated(self._order, self._order.index(address))
 
     def pass_over(self, *, every_s: float) -> None:
-        """The first answers, but another may know more. Those may be silent, so this is rare."""
+        """Moves on from the first node, which answers but may know less than another. This is
+        rate-limited, since the other nodes may be silent."""
         if now_s() - self._passed_over_at_s >= every_s:
             self._order, self._passed_over_at_s = rotated(self.addresses, 1), now_s()
 
@@ -97,7 +100,8 @@ class Sources:
                 done, _ = await asyncio.wait(
                     asked, timeout=hedge_s if unasked else None, return_when=asyncio.FIRST_COMPLETED
                 )
-                for task in [it for it in asked if it in done]:  # A tie changes no preference.
+                # A tie must not change the preference.
+                for task in [it for it in asked if it in done]:
                     address = asked.pop(task)
                     try:
                         answer = task.result()
@@ -134,7 +138,7 @@ def rotated(items: Sequence[T], first: int) -> list[T]:
 
 
 def summarize(errors: Sequence[WeightRelayError]) -> WeightRelayError:
-    """One error for several nodes' failures. It is Missing only if every one of them said so."""
+    """Returns one error for several nodes' failures, which is Missing only if all were Missing."""
     for error in errors:
         if isinstance(error, BadLog):
             return error

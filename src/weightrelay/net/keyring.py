@@ -1,6 +1,6 @@
-"""One role's credentials, and whom it trusts. See docs/security.md for the files.
+"""This module holds one role's credentials, and the keys that it trusts. See docs/security.md.
 
-While a `Client` is open it follows their changes on disk, so keys are rotated without a restart.
+While a `Client` is open, changes on disk are reloaded, so keys are rotated without a restart.
 """
 
 import asyncio
@@ -27,7 +27,7 @@ from weightrelay.runtime.tasks import first_of
 from weightrelay.runtime.threads import DaemonThread
 
 _RECHECK_S = 1.0
-_HUNG_S = 3.0  # Each time that a read of the keys takes this much longer, it counts as a failure.
+_HUNG_S = 3.0  # A read of the keys counts as one more failure each time this much passes.
 _ENDORSEMENT_BYTES = 32 + 64
 
 
@@ -36,22 +36,23 @@ class Role(StrEnum):
     STORE = "store"
     RELAY = "relay"
     WORKER = "worker"
-    OPERATOR = "operator"  # may look, export, and run the monitor
-    PROMETHEUS = "prometheus"  # may only look
+    OPERATOR = "operator"  # This role may look, export, and run the monitor.
+    PROMETHEUS = "prometheus"  # This role may only look.
     ETCD = "etcd"
 
     @property
     def host_name(self) -> str:
-        """In every certificate of the role, so that a client knows what it has reached."""
+        """Returns the name in each of the role's certificates, by which a client checks the
+        role."""
         return f"{self}.weightrelay"
 
 
 SIGNERS = (Role.TRAINER, Role.STORE)  # These two are also the only ones that may reach etcd.
 
-KEYED_REPLICAS = "trust/replicas"  # the names of those whose hosts have a certificate of their own
-SHARED_KEYS = "shared.key"  # which every worker has, and no client
+KEYED_REPLICAS = "trust/replicas"  # This lists the replicas whose hosts have their own certificate.
+SHARED_KEYS = "shared.key"  # Every worker has this file, and no client does.
 TRUSTED_SHARED_KEYS = "trust/shared-keys.sha256"
-RETIRED_TRAINER_KEYS = "retired-trainer.pub"  # in `authority/`
+RETIRED_TRAINER_KEYS = "retired-trainer.pub"  # This file is in `authority/`.
 _RETIRED_ADVICE = f" (if that key was retired too soon, see {RETIRED_TRAINER_KEYS} in the manual)"
 
 
@@ -66,7 +67,8 @@ def replica_folder(replica: str) -> str:
 
 
 def replica_host_name(replica: str) -> str:
-    """In that certificate, beside a worker's. A replica's own name need not be a host's."""
+    """Returns the host name in a replica's certificate. It is a hash, since a replica's own name
+    need not be a valid host name."""
     return f"{hashlib.sha256(replica.encode()).hexdigest()[:32]}.replica.weightrelay"
 
 
@@ -101,8 +103,8 @@ class _Loaded:
             ]
             for signer in SIGNERS
         }
-        # Earlier releases made neither file. A retired key may stay in the first, as `trust/` may
-        # be all that is copied after `retire`.
+        # Earlier releases made neither file. A retired key may stay in the first file, since
+        # `trust/` may be all that is copied after `retire`.
         shared = keys_if_any(own / SHARED_KEYS)
         hashes = self._shared_key_hashes = keys_if_any(folder / TRUSTED_SHARED_KEYS)
         self.shared_keys = [it for it in shared if not hashes or hash_shared_key(it) in hashes]
@@ -111,14 +113,14 @@ class _Loaded:
         self.tag = self._tag(role, own / "tls.pem", trust / "ca.pem")
 
     def _tag(self, role: Role, identity: Path, authorities: Path) -> int:
-        """A copy may have ended after any file, so each has its part in this."""
+        """Returns a checksum that covers every file, since a copy may have stopped after any."""
         issuer = x509.load_pem_x509_certificate(identity.read_bytes()).issuer
         parts = [issuer.public_bytes(), *sorted(self.channel.authorities | self.api_key_hashes)]
         parts += [key.public_bytes_raw() for signer in SIGNERS for key in self.public_keys[signer]]
         parts += self._shared_key_hashes
         if self.signing_key:
             names = [it.subject for it in x509.load_pem_x509_certificates(authorities.read_bytes())]
-            # From the newest, since a retired key that is trusted again has no authority.
+            # Pair from the newest, since a retired key that is trusted again has no authority.
             generations = zip(reversed(names), reversed(self.public_keys[role]), strict=False)
             if (issuer, self.signing_key.public_key()) not in generations:
                 parts.append(b"its signing key is not of its certificate's generation")
@@ -126,7 +128,8 @@ class _Loaded:
 
 
 class Keyring:
-    """In a cluster without keys it signs with zeros, and trusts everybody."""
+    """This class signs and verifies. In a cluster without keys it signs with zeros, and trusts
+    all."""
 
     def __init__(self, cluster: Cluster, role: Role, replica: str | None = None) -> None:
         self.role, self.replica = role, replica
@@ -134,14 +137,14 @@ class Keyring:
         self._folder = cluster.keys_dir
         self._loaded: _Loaded | None = None
         self._stamp: object = None
-        self._failed_loads = 0  # in a row
+        self._failed_loads = 0  # This counts consecutive failures.
         self._trouble = Trouble("renew the keys")
         self._thread: DaemonThread | None = None
         self.renew()
 
     @classmethod
     def any_of(cls, cluster: Cluster, *roles: Role) -> "Keyring":
-        """The first of these roles whose credentials this machine has."""
+        """Returns the keyring of the first of these roles whose credentials this machine has."""
         folder = cluster.keys_dir
         held = (role for role in roles if folder and (folder / role / "tls.pem").exists())
         return cls(cluster, next(held, roles[0]))
@@ -152,17 +155,17 @@ class Keyring:
 
     @property
     def identity(self) -> bytes | None:
-        """It changes with this role's own certificate."""
+        """Returns a value that changes with this role's own certificate."""
         return self._loaded.identity if self._loaded else None
 
     @property
     def tag(self) -> int | None:
-        """It is the same for every role that has the same stage of a rotation."""
+        """Returns a value that is the same for every role at the same stage of a rotation."""
         return self._loaded.tag if self._loaded else None
 
     @property
     def is_outdated(self) -> bool:
-        """Its files won't load. One failure says nothing, as they may be being copied."""
+        """Returns whether the files keep failing to load. One failure may be a copy in progress."""
         return self._failed_loads > 1
 
     async def follow(self) -> None:
@@ -179,7 +182,7 @@ class Keyring:
                 self._trouble.note(BadConfig(f"reading {self._folder} hangs: mend that mount"))
 
     async def renew_now(self) -> None:
-        """While it is followed. The read may hang, so this waits for a moment at most."""
+        """Reloads the keys now, if `follow` is running. The read may hang, so the wait is short."""
         if self._thread:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_RECHECK_S):
@@ -216,12 +219,12 @@ class Keyring:
         return loaded.channel if loaded else None
 
     def role_of_peer(self, peer: tls.Peer | None) -> str | None:
-        """Of a channel's other end, unless its authority has been retired since."""
+        """Returns the role of a channel's other end, unless its authority has been retired."""
         context = self.channel_context()
         return peer.role if context and peer and peer.authority in context.authorities else None
 
     def role_of(self, certificate: Mapping[str, Any] | None) -> str | None:
-        """Of a peer whose handshake succeeded. Its connection may outlast its authority."""
+        """Returns the role of a peer after its handshake, unless its authority has been retired."""
         loaded = self._loaded
         if not (loaded and certificate and certificate["issuer"] in loaded.authorities):
             return None
@@ -229,12 +232,12 @@ class Keyring:
         return str(subject.get("organizationalUnitName"))
 
     def name_of_hosts(self, replica: str | None) -> str:
-        """The host name that the certificate of each of its hosts must have."""
+        """Returns the host name that the certificate of each of a replica's hosts must have."""
         names = self._loaded.replica_names if self._loaded else {}
         return names.get(replica or "", Role.WORKER.host_name)
 
     def shared_keys(self) -> list[bytes]:
-        """With these a worker marks what a client may bring back to any other."""
+        """Returns the keys with which a worker signs what a client may bring to another worker."""
         return self._loaded.shared_keys if self._loaded else []
 
     def knows_api_key(self, key: str) -> bool:
@@ -257,19 +260,20 @@ class Keyring:
 
     @property
     def generation(self) -> int:
-        """Of this role's own signing key, counted as by `generation_of`."""
+        """Returns the generation of this role's signing key, counted as by `generation_of`."""
         if (loaded := self._loaded) is None or loaded.signing_key is None:
             return 0
         own, trusted = loaded.signing_key.public_key(), loaded.public_keys[self.role]
         return trusted.index(own) + 1 if own in trusted else 0
 
     def generation_of(self, message: bytes, signature: bytes) -> int:
-        """Of the trainer's key that made this signature: higher is newer, and 0 is not trusted."""
+        """Returns the generation of the trainer key that signed: higher is newer, 0 is
+        untrusted."""
         keys = enumerate(self._loaded.public_keys[Role.TRAINER] if self._loaded else [], 1)
         return next((number for number, key in keys if is_signed_by([key], message, signature)), 0)
 
     def is_up_to_date(self, message: bytes, signature: bytes) -> bool:
-        """Whether this role's own key made the signature, or a later one of the same role."""
+        """Returns whether this role's own key, or a later key of the role, made the signature."""
         if self._loaded is None or not (generation := self.generation):
             return True
         return is_signed_by(
@@ -292,11 +296,11 @@ class Keyring:
         stamp = sorted((file.path, file.stat().st_ino, file.stat().st_ctime_ns) for file in files)
         if stamp != self._stamp:
             self._loaded = _Loaded(folder, self.role, self.replica)
-            self._stamp = stamp  # Only now, so that a load that failed is tried again.
+            self._stamp = stamp  # Set this last, so that a failed load is retried.
 
 
 def _files_in(folder: Path) -> list[os.DirEntry[str]]:
-    """Every node does this once a second, and `glob` costs five times as much."""
+    """Lists a folder. Every node does this once a second, and `glob` costs five times as much."""
     try:
         return list(os.scandir(folder))
     except FileNotFoundError:
@@ -312,7 +316,7 @@ def tls_context(protocol: int, identity: Path, authorities: Path) -> ssl.SSLCont
 
 
 def read_keys(path: Path) -> list[bytes]:
-    """One on each line, in hex."""
+    """Reads a file that has one key on each line, in hex."""
     if not (keys := [bytes.fromhex(line) for line in path.read_text().split()]):
         raise ValueError(f"{path.name} is empty")
     return keys
@@ -323,8 +327,11 @@ def keys_if_any(path: Path) -> list[bytes]:
 
 
 def is_endorsement(line: bytes) -> bool:
-    """Beside keys, trainer.pub has the hash and signature of each kept manifest whose key is
-    retired. They share a file so that no node loses the key before it has these."""
+    """Returns whether a line of trainer.pub is an endorsement, and not a key.
+
+    An endorsement is the hash and signature of a kept manifest whose key is retired. Keys and
+    endorsements share a file so that no node loses the key before it has the endorsements.
+    """
     return len(line) == _ENDORSEMENT_BYTES
 
 

@@ -1,7 +1,7 @@
-"""Which nodes are alive, as far as one client's requests have shown.
+"""This module detects dead and frozen nodes from one client's requests.
 
-No one timeout can tell a slow link from a frozen node. So a transfer may take minutes, but a node
-that goes quiet in the middle of one is asked whether it is still there.
+No single timeout can tell a slow link from a frozen node. So a transfer may take minutes, but a
+node that goes quiet in the middle of a transfer is sent a probe.
 """
 
 import asyncio
@@ -13,9 +13,9 @@ from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import SingleFlight, cancel, mark_seen
 
-_QUIET_S = 1.0  # A node that has sent nothing for this long is asked whether it is still there,
-_PROBE_TICKS, _TICK_S = 15, 0.1  # and has this long to say so,
-_PROBE_TIMEOUT_S = 15.0  # or up to this long if the asker's own ticks are late.
+_QUIET_S = 1.0  # A node that has sent nothing for this long is probed.
+_PROBE_TICKS, _TICK_S = 15, 0.1  # It has this long to answer the probe.
+_PROBE_TIMEOUT_S = 15.0  # It has up to this long if the prober's own ticks are late.
 _TRANSFER_TIMEOUT_S = 300.0
 
 
@@ -23,18 +23,19 @@ class Liveness:
     def __init__(
         self, listed: Collection[str], ask_ready: Callable[..., Awaitable[object]]
     ) -> None:
-        """Only `listed` addresses are remembered for long: a relay can name workers without end."""
+        """Makes a detector. It soon forgets unlisted addresses, of which a relay can name many."""
         self._listed = listed
         self._ask_ready = ask_ready
         self._heard_at_s: dict[str, float] = {}
         self._suspects: set[str] = set()
         self._probes = SingleFlight[str, bool]()
-        self._transfers: dict[str, dict[asyncio.Timeout, None]] = {}  # in the order they began
+        # These are in the order in which they began.
+        self._transfers: dict[str, dict[asyncio.Timeout, None]] = {}
         self._watches: dict[str, asyncio.Task[None]] = {}
 
     @property
     def watches(self) -> Collection[asyncio.Task[None]]:
-        """For the client to cancel as it closes."""
+        """Returns the tasks that the client must cancel as it closes."""
         return self._watches.values()
 
     def hear(self, address: str) -> None:
@@ -52,14 +53,14 @@ class Liveness:
         return now_s() - self._heard_at_s.get(address, -math.inf) > _QUIET_S
 
     def is_suspect(self, address: str) -> bool:
-        """Whether its last request failed. If so it is probed, so that it can clear its name."""
+        """Returns whether a node's last request failed. If so, a probe may clear the suspicion."""
         if address in self._suspects:
             self._probes.start(address, lambda: self._probe(address))
         return address in self._suspects
 
     @contextlib.asynccontextmanager
     async def watched(self, address: str) -> AsyncIterator[None]:
-        """All transfers from one node share a watch, and end together if it falls silent."""
+        """Watches a transfer. All transfers from one node fail together if it falls silent."""
         transfers = self._transfers.setdefault(address, {})
         if address not in self._watches or self._watches[address].done():
             self._watches[address] = asyncio.create_task(self._watch(address))
@@ -89,7 +90,7 @@ class Liveness:
                 deadline.reschedule(asyncio.get_running_loop().time())
 
     async def _probe(self, address: str) -> bool:
-        """Counts ticks and not the clock: a node that is short of CPU mustn't blame the other."""
+        """Probes a node. The timeout is in ticks, so a starved prober doesn't blame the other."""
         reply = asyncio.ensure_future(self._ask_ready(address, timeout_s=_PROBE_TIMEOUT_S))
         try:
             for _ in range(_PROBE_TICKS):

@@ -1,7 +1,8 @@
-"""Who the stores, relays and etcd's members are now. Running nodes follow `cluster.toml` for that.
+"""This module tracks the current stores, relays and members of etcd, by rereading `cluster.toml`.
 
-Nodes needn't agree, so the file may take its time to go round. Each publish counts two machines of
-one list, and with one store replaced, any such two include one that is on the other list as well.
+Nodes needn't agree, so the file may be distributed slowly. Each publish needs two machines of one
+list, and if one store is replaced, any such two include a machine that is on the other list as
+well.
 """
 
 import asyncio
@@ -38,8 +39,11 @@ async def follow(cluster: Cluster, node: Node | None) -> AsyncIterator[Cluster]:
 
 
 def with_members(cluster: Cluster, edited: Cluster, node: Node | None) -> Cluster:
-    """Everything else in the file waits for a restart. So does a node's bucket, but not the
-    monitor's, which only compares it with the stores'."""
+    """Returns `cluster` with the edited members.
+
+    Everything else in the file waits for a restart. So does a node's bucket, but not the monitor's,
+    which is only compared with the stores'.
+    """
     if not cluster.may_be(edited.cluster, edited.id):
         other = f"{'another ' * (edited.cluster == cluster.cluster)}cluster {edited.cluster!r}"
         raise BadConfig(f"the file is that of {other}: put this one's back")
@@ -63,14 +67,14 @@ def _is_member(node: Node, cluster: Cluster) -> bool:
 
 
 async def _edits(source: ConfigFile) -> AsyncIterator[str]:
-    """Only what two looks in a row have found, since the first half of a file may well be valid."""
+    """Yields each new text that two reads in a row have found, since half a file may be valid."""
     path, taken, seen = Path(source.path), source, source
     with DaemonThread() as thread:
         while True:
             await asyncio.sleep(_LOOK_EVERY_S)
             try:
                 text = await thread.call(read_config, path)
-            except BadConfig:  # It is being replaced, or descriptors have run out.
+            except BadConfig:  # The file is being replaced, or descriptors have run out.
                 continue
             before, seen = seen, ConfigFile.of(path, text)
             if seen == before != taken:

@@ -1,7 +1,8 @@
-"""How a channel is opened, at both ends.
+"""This module opens a channel, at both ends.
 
-It shares the node's port with HTTP: each connection begins with `CHANNEL_PREAMBLE`, and then TLS.
-The caller's first message is a greeting, and the reply admits or refuses it as HTTP would.
+Channels share the node's port with HTTP: a channel's connection begins with `CHANNEL_PREAMBLE`, and
+then TLS. The caller's first message is a greeting, and the reply admits or refuses it as HTTP
+would.
 """
 
 import asyncio
@@ -31,7 +32,7 @@ _REASON_LENGTH = 2048
 
 
 class _Numbered(msgspec.Struct, frozen=True, array_like=True):
-    """All that any release must be able to read of a first message."""
+    """Every release must be able to read this much of a first message."""
 
     protocol: int
 
@@ -46,7 +47,7 @@ class Answer(_Numbered, frozen=True):
 
 
 class Unanswered(ConnectionError):
-    """It took the connection, but the handshake or the greeting came to nothing."""
+    """The server accepted the connection, but the handshake or the greeting failed."""
 
 
 async def dial(
@@ -95,7 +96,7 @@ class Acceptor:
         }
 
     async def serve(self, connected: socket.socket, host: str, left_s: float) -> None:
-        """A connection whose preamble has been read, and which has this long to greet."""
+        """Serves a connection whose preamble has been read, and which has `left_s` to greet."""
         identity, context = self._keys.identity, self._keys.channel_context()
         try:
             connection = Connection(connected, context, None, MAX_CALLER_FRAME_BYTES)
@@ -104,7 +105,8 @@ class Acceptor:
                     head, peer = await connection.first_head()
                     async with _refusing(connection):
                         path = self._check(head, peer, host)
-                # Nothing waits between the check and the handler, so it can limit their number.
+                # Nothing is awaited between the check and the handler, so a check can limit
+                # handlers.
                 await self._run(connection, path, host, peer, identity)
         except (OSError, WeightRelayError):
             pass  # The caller finds its connection reset.
@@ -153,5 +155,6 @@ async def _refusing(connection: Connection) -> AsyncIterator[None]:
     except WeightRelayError as error:
         status, reason = STATUS_OF.get(type(error), 503), str(error)[:_REASON_LENGTH]
         connection.send(messages.encode(Answer(PROTOCOL, status, reason)))
-        await connection.first_head()  # until it hangs up, as a reset would drop the answer
+        # Wait for the caller to hang up, since a reset would drop the answer.
+        await connection.first_head()
         raise

@@ -1,6 +1,7 @@
-"""Connects the event loop to the pump: native threads that move whole messages (`native/pump.h`).
+"""This module connects the event loop to the *pump*: native threads that move whole messages.
 
-The loop hears of a message once, however long it is, and never touches its bodies.
+The loop is woken once for a message, however long it is, and never touches its bodies. See
+`native/pump.h`.
 """
 
 import asyncio
@@ -14,22 +15,22 @@ from collections.abc import Callable
 from weightrelay.net import _pump, tls
 from weightrelay.runtime.threads import core_count
 
-Message = tuple[bytes, list[memoryview]]  # its head and its bodies
+Message = tuple[bytes, list[memoryview]]  # A message is its head and its bodies.
 
 _MOST_THREADS = 4
 # Most processes never move much, and hundreds may share a machine. So each further thread is
-# started only when this much more has come or gone within one period.
+# started only when this much more has been sent or received within one period.
 _BYTES_FOR_A_THREAD = 16 << 20
-_PERIOD_S = 2.0  # After one with no body, the pooled buffers are freed.
-_WINDOW_BYTES = 4 << 20  # of whole messages, that a connection reads ahead of the loop
+_PERIOD_S = 2.0  # After a period with no body, the pooled buffers are freed.
+_WINDOW_BYTES = 4 << 20  # A connection reads this much of whole messages ahead of the loop.
 
 
 class _Pump:
-    """One event loop's. It lasts for as long as that has a connection."""
+    """This is one event loop's pump. It lasts for as long as that loop has a connection."""
 
     def __init__(self) -> None:
         self.native = _pump.Pump(tls.FUNCTIONS)
-        self.connections: dict[int, Connection] = {}  # by descriptor
+        self.connections: dict[int, Connection] = {}  # The keys are descriptors.
         self._loop = asyncio.get_running_loop()
         self._threads, self._most_threads = 0, min(_MOST_THREADS, core_count())
         self._moved_bytes = 0
@@ -41,7 +42,7 @@ class _Pump:
     def count(self, body_bytes: int) -> None:
         self._moved_bytes += body_bytes
         if self._threads < min(self._most_threads, 1 + self._moved_bytes // _BYTES_FOR_A_THREAD):
-            with contextlib.suppress(OSError):  # Those that it has will do.
+            with contextlib.suppress(OSError):  # The existing threads will do.
                 self._add_thread()
 
     def stop_if_unused(self) -> None:
@@ -59,7 +60,7 @@ class _Pump:
         self._threads += 1
 
     def _spread_news(self) -> None:
-        for _ in range(len(self.connections) + 1):  # The threads may never run out of news.
+        for _ in range(len(self.connections) + 1):  # Bound the loop, as news may never end.
             if (fd := self.native.next_news()) < 0:
                 return
             self.connections[fd].hear_news()
@@ -72,7 +73,7 @@ class _Pump:
 
 
 class Connection:
-    """One socket, which it owns from the call on. Once that has ended it raises ConnectionError."""
+    """This class owns one socket. Once the connection has ended, it raises ConnectionError."""
 
     def __init__(
         self,
@@ -81,7 +82,8 @@ class Connection:
         server_name: str | None,
         head_bytes: int,
     ) -> None:
-        """A client names its server. It takes heads of up to `head_bytes`, and as yet no bodies."""
+        """Takes over a socket. A client gives its `server_name`. The connection accepts heads of up
+        to `head_bytes`, and no bodies until `allow_bodies`."""
         self.socket, self._fd = connected, connected.fileno()
         self._has_news = asyncio.Event()
         self.on_news: Callable[[], None] = self._has_news.set
@@ -103,7 +105,7 @@ class Connection:
             self._native.allow_bodies(body_bytes, _WINDOW_BYTES)
 
     def send(self, head: bytes, *bodies: bytes | memoryview, is_ahead: bool = False) -> None:
-        """The queue has no limit of its own: see `has_room`. No body may be empty."""
+        """Queues a message, with no limit on the queue: see `has_room`. No body may be empty."""
         self._native.send(head, bodies, is_ahead)
         if bodies:
             self._pump.count(sum(map(len, bodies)))
@@ -114,7 +116,7 @@ class Connection:
         return message
 
     async def first_head(self) -> tuple[bytes, tls.Peer | None]:
-        """And who sent it. It is for the time before anyone has set `on_news`."""
+        """Returns the first message's head and its sender. Call it before setting `on_news`."""
         while not (message := self.take()):
             self._has_news.clear()
             await self._has_news.wait()
@@ -122,11 +124,11 @@ class Connection:
 
     def hear_news(self) -> None:
         with contextlib.suppress(ConnectionError):
-            self.has_room(False)  # which lets go of what has been sent
+            self.has_room(False)  # This releases the messages that have been sent.
         self.on_news()
 
     def close(self) -> None:
-        """With a reset, or the kernel would go on sending pieces that nobody will read."""
+        """Closes with a reset, or the kernel would go on sending pieces that nobody will read."""
         if self._pump.connections.get(self._fd) is self:
             del self._pump.connections[self._fd]
             self._native.detach()
@@ -147,7 +149,7 @@ def moved_bytes(plain: socket.socket) -> tuple[int, int]:
 
 
 def _close_inherited_sockets() -> None:
-    """A trainer's forked children would keep its connections open after it has closed them."""
+    """Closes connections in a trainer's forked child, which would otherwise keep them open."""
     while _PUMPS:
         connections = _PUMPS.popitem()[1].connections
         while connections:

@@ -1,8 +1,8 @@
-"""Bounds what HTTP costs beneath the level of requests and replies.
+"""This module bounds the CPU and memory that parsing HTTP can cost.
 
-Every limit on those is applied after aiohttp has parsed them. It would swallow one-byte chunks for
-seconds at a time, and queue replies to nothing until memory is full. So these stand between it and
-the event loop's transport, where asyncio's own interfaces are all that they need.
+Every limit on requests and replies is applied after aiohttp has parsed them. aiohttp would parse
+one-byte chunks for seconds at a time, and queue unsolicited replies until memory is full. So these
+classes stand between aiohttp and the event loop's transport, and use only asyncio's own interfaces.
 """
 
 import asyncio
@@ -14,7 +14,7 @@ from aiohttp import web
 from aiohttp.abc import AbstractResolver
 from aiohttp.connector import Connection
 
-_TURN_BYTES = 8192  # which take under 1 ms to parse, whatever they are
+_TURN_BYTES = 8192  # This much takes under 1 ms to parse, whatever the bytes are.
 _FINAL_STATUS, _STATUS_BYTES = re.compile(rb"HTTP/1\.[01] [2-5]"), 10
 
 
@@ -44,14 +44,14 @@ class _Between(asyncio.Protocol):
 
 
 class Caller(_Between):
-    """A server's end of a connection. It has a little parsed at each turn of the loop.
+    """This is a server's end of a connection. It parses a little in each turn of the event loop.
 
     It is the parser's transport too, so that reading resumes only when both are ready.
     """
 
     _unparsed = b""
-    _plain_bytes = 0  # that are next to be parsed, and cost only a copy
-    _costly_bytes = 0  # the others, that have been parsed in this turn
+    _plain_bytes = 0  # The next this many bytes are a plain body, and cost only a copy.
+    _costly_bytes = 0  # This counts the other bytes that were parsed in this turn.
     _is_parser_full = False
 
     def __getattr__(self, name: str) -> Any:
@@ -89,7 +89,8 @@ class Caller(_Between):
         self._plain_bytes -= len(data) - costly_bytes
         if data:
             self._parser.data_received(data)
-        if costly_bytes and not self._costly_bytes:  # It goes behind whatever the parser has woken.
+        # The next turn comes after whatever the parser has woken.
+        if costly_bytes and not self._costly_bytes:
             asyncio.get_running_loop().call_soon(self._begin_turn)
         self._costly_bytes += costly_bytes
         self._update_reading()
@@ -103,19 +104,19 @@ class Caller(_Between):
 
 
 class _Callee(_Between):
-    """A client's end of a connection, which takes one reply for each request."""
+    """This is a client's end of a connection, which accepts one reply for each request."""
 
     def __init__(self, transport: asyncio.Transport) -> None:
         super().__init__(cast(asyncio.Protocol, transport.get_protocol()))
         self._transport = transport
-        self.beginning: bytes | None = None  # of the reply, if one is awaited
+        self.beginning: bytes | None = None  # This is the start of the reply, if one is awaited.
 
     def data_received(self, data: bytes) -> None:
         if self.beginning is not None:
             self.beginning += data[: _STATUS_BYTES - len(self.beginning)]
             if len(self.beginning) < _STATUS_BYTES or _FINAL_STATUS.match(self.beginning):
                 self._parser.data_received(data)
-                if len(data) > _TURN_BYTES:  # The asker must have its turn to see the reply end.
+                if len(data) > _TURN_BYTES:  # Let the caller run, so that it sees the reply end.
                     self._set_reading(False)
                     asyncio.get_running_loop().call_soon(self._set_reading, True)
                 return
@@ -127,7 +128,7 @@ class _Callee(_Between):
 
 class _Connector(aiohttp.TCPConnector):
     async def connect(self, *args: Any, **kwargs: Any) -> Connection:
-        """It is called for each request, whether the connection is new or not."""
+        """Expects one reply. aiohttp calls this for each request, even on an old connection."""
         connection = await super().connect(*args, **kwargs)
         if (transport := connection.transport) and not transport.is_closing():
             if not isinstance(callee := transport.get_protocol(), _Callee):

@@ -1,4 +1,4 @@
-"""How errors cross HTTP, in both directions."""
+"""This module maps errors to HTTP statuses, and back."""
 
 from typing import Any
 

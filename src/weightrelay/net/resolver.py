@@ -1,7 +1,8 @@
-"""Looks up the names of hosts, so that one whose DNS hangs holds up no store or relay.
+"""This module resolves host names, so that a hung lookup of a worker delays no store or relay.
 
-Any worker can have others look up a name of its choice, and a lookup can't be cancelled. The loop
-has few threads for them: uvloop's makes two at a time. So workers' names get threads of their own.
+Any worker can make other nodes look up a name of its choice, and a lookup can't be cancelled. The
+event loop has few threads for lookups: uvloop makes two at a time. So workers' names get their own
+threads.
 """
 
 import asyncio
@@ -18,7 +19,8 @@ from weightrelay.runtime.tasks import mark_seen
 from weightrelay.runtime.threads import DaemonThread
 
 _MOST_THREADS = 64
-_TURN_S = 5.0  # aiohttp never gives a lookup up, so without this their queue could grow for ever.
+# aiohttp never abandons a lookup, so without this timeout the queue could grow for ever.
+_TURN_S = 5.0
 
 
 class Resolver(ThreadedResolver):
@@ -28,12 +30,12 @@ class Resolver(ThreadedResolver):
         self._turns = asyncio.Semaphore(_MOST_THREADS)
 
     async def places_of(self, address: str) -> list[AddrInfoType]:
-        """For a connection that aiohttp doesn't make."""
+        """Resolves an address for a connection that aiohttp doesn't make."""
         host, port = split_address(address)
         try:
             hosts = [ipaddress.ip_address(host)]
         except ValueError:
-            # If the caller gives up, the lookup must keep its turn for as long as its thread.
+            # If the caller gives up, the lookup must keep its slot for as long as its thread runs.
             lookup = asyncio.ensure_future(self.resolve(host, port, socket.AF_UNSPEC))
             lookup.add_done_callback(mark_seen)
             hosts = [ipaddress.ip_address(it["host"]) for it in await asyncio.shield(lookup)]

@@ -1,4 +1,4 @@
-"""A node's HTTP server: its own routes, and those for health, status and metrics."""
+"""This module is a node's HTTP server, with the node's routes and health, status and metrics."""
 
 import asyncio
 import contextlib
@@ -43,8 +43,9 @@ class _WithMoreMetrics(Protocol):
 
 
 def _is_our_fault(record: logging.LogRecord) -> bool:
-    """aiohttp would log each malformed request with a traceback, and a stranger's bytes in it. It
-    also trips over its own future if a request ends just as a stop gives up waiting for it."""
+    """Filters aiohttp's log. aiohttp logs each malformed request with a traceback and the caller's
+    bytes. It also logs an error of its own if a request ends just as a stop gives up waiting for
+    it."""
     _, error, trace = record.exc_info or (None, None, None)
     if isinstance(error, asyncio.InvalidStateError):
         return traceback.extract_tb(trace)[-1].name != "_handle_request"
@@ -55,7 +56,7 @@ def _is_our_fault(record: logging.LogRecord) -> bool:
 async def serving(
     cluster: Cluster, node: Node, keys: Keyring, service: Service, plain_address: str | None = None
 ) -> AsyncIterator[int]:
-    """Gives the port, for a node that asked for any.
+    """Serves a node's routes, and yields the port, for a node that let the kernel choose.
 
     With a `plain_address` it listens there instead, without TLS. No caller can then show a
     certificate, so only the routes for anyone and for an API key answer.
@@ -103,7 +104,7 @@ def check_may_listen(cluster: Cluster, address: str) -> None:
 
 
 def check_probe(node: Node, request: web.Request) -> None:
-    """A worker of one version, NAME@VERSION, must not draw a load balancer's live requests."""
+    """Fails a probe of a worker NAME@VERSION, so a load balancer sends it no live requests."""
     version = node.name.partition("@")[2]
     if version and request.query.get("weights_version") != version:
         raise Stale(f"this worker serves only version {version}: add ?weights_version={version}")
@@ -162,9 +163,9 @@ async def _why_unready(service: Service) -> str | None:
 
 
 async def _drop_idle_headers(request: web.Request, response: web.StreamResponse) -> None:
-    """Nobody reads them, and on a slow link with small pieces they count."""
+    """Drops headers that nobody reads, whose bytes matter on a slow link with small pieces."""
     response.headers.popall("Server", None)
-    if request.path != "/healthz":  # There it shows an operator what the node's clock says.
+    if request.path != "/healthz":  # There the date shows an operator the node's clock.
         response.headers.popall("Date", None)
     if response.headers.get("Content-Type") == "application/octet-stream":
         del response.headers["Content-Type"]

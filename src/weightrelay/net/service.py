@@ -1,4 +1,5 @@
-"""A node's process: it holds its folder, serves its routes, and stops when told."""
+"""This module runs a node's process: it locks its folder, serves its routes, and stops on
+signals."""
 
 import asyncio
 import contextlib
@@ -28,16 +29,17 @@ from weightrelay.runtime.unexpected import report_loop_error
 from weightrelay.runtime.writing import make_folder
 
 N = TypeVar("N", bound=Node)
-# How `weightrelay run` passes on a signal to stop. Slurm signals every process of a job, and the
-# node must not take the two for a second request, which would cut its drain short.
+# `weightrelay run` passes on a stop with this signal. Slurm signals every process of a job, and the
+# node must not take the two signals for a second request, which would cut its drain short.
 PASSED_ON = signal.SIGUSR2
-# The same two for a worker that is to leave its buffers to the next.
+# These are the same two signals, for a worker that is to leave its buffers to its successor.
 RESTART_SIGNAL, RESTART_PASSED_ON = signal.SIGUSR1, signal.SIGRTMAX
 _WINDING_UP_S = 2.0
-# A piece's check, read or write lets go of the GIL several times. While another thread computes, as
-# when it opens a manifest, each of those waits this long to get it back. Python's default is 5 ms.
+# A piece's check, read or write releases the GIL several times. While another thread computes, as
+# when it opens a manifest, each release waits this long to get it back. Python's default is 5 ms.
 _SWITCH_INTERVAL_S = 0.0005
-_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # of glibc's `mallopt`
+# These are options of glibc's `mallopt`.
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8
 
 
 class Daemon(Service, Drains, Protocol):
@@ -92,7 +94,7 @@ def run_node(
 
 
 def _on_signal(number: int, handle: Callable[[int], None]) -> None:
-    """`add_signal_handler` of uvloop may count a signal twice if it comes just after another."""
+    """Installs a signal handler. uvloop's `add_signal_handler` may count a signal twice."""
     loop = asyncio.get_running_loop()
 
     def note(*_: object) -> None:
@@ -123,7 +125,7 @@ async def run_service(
     make: Callable[[Cluster, N, Client], Daemon],
     kept_bytes: int = 0,
 ) -> None:
-    """`kept_bytes` of the memory that the node frees stay with it, if that is more than usual."""
+    """Runs a node. It keeps `kept_bytes` of freed memory for reuse, if that is more than usual."""
     _keep_freed_memory(kept_bytes)
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     with own_folder(cluster.data_dir(node)):
@@ -134,14 +136,14 @@ async def run_service(
 
 
 def _share_one_heap() -> None:
-    """glibc gives each thread a heap, and each keeps the most pieces that it ever held at once."""
-    with contextlib.suppress(AttributeError):  # another C library
+    """Limits glibc to one heap, or each thread's heap would keep its own peak of pieces."""
+    with contextlib.suppress(AttributeError):  # This is another C library.
         ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
 
 
 def _keep_freed_memory(kept_bytes: int = 0) -> None:
-    """Otherwise each piece's buffer goes back to the kernel, and faulting in the next one takes a
-    quarter of the event loop's time."""
+    """Has glibc keep freed memory. Otherwise each piece's buffer goes back to the kernel, and
+    faulting in the next buffer takes a quarter of the event loop's time."""
     with contextlib.suppress(AttributeError):
         ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, 32 << 20)
         ctypes.CDLL(None).mallopt(_M_TRIM_THRESHOLD, min(max(kept_bytes, 64 << 20), 2**31 - 1))
@@ -149,7 +151,7 @@ def _keep_freed_memory(kept_bytes: int = 0) -> None:
 
 @contextlib.contextmanager
 def own_folder(path: Path) -> Iterator[None]:
-    """`lock_folder`, for a node that is starting."""
+    """Locks a starting node's folder, and turns a failure into BadConfig."""
     with contextlib.ExitStack() as lock:
         try:
             lock.enter_context(lock_folder(path))

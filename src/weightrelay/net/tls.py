@@ -1,7 +1,7 @@
-"""Mutual TLS 1.3 for the pump, by the OpenSSL that comes inside `cryptography`.
+"""This module gives the pump mutual TLS 1.3, through the OpenSSL that comes inside `cryptography`.
 
-That one is on every machine that can install us, needs no headers, and is mended by `pip`. Its
-binding is the one that pyOpenSSL is written on. journal/pump.md compares the other choices.
+That OpenSSL is on every machine that can install this package, needs no headers, and is updated by
+`pip`. pyOpenSSL uses the same binding. journal/pump.md compares the other choices.
 """
 
 import os
@@ -25,7 +25,7 @@ def _made(pointer: Any) -> Any:
     return pointer
 
 
-# In the order of `OpenSsl` in native/pump.h.
+# These are in the order of `OpenSsl` in native/pump.h.
 _NAMES = ("SSL_read", "SSL_write", "SSL_do_handshake", "SSL_get_error")
 FUNCTIONS = tuple(
     _address_of(getattr(_LIB, name))
@@ -34,15 +34,15 @@ FUNCTIONS = tuple(
 
 
 class Peer(NamedTuple):
-    """What the other end's certificate says."""
+    """This is what the other end's certificate says."""
 
     authority: bytes
     role: str
-    names: tuple[str, ...] = ()  # of hosts
+    names: tuple[str, ...] = ()  # These are host names.
 
 
 class Context:
-    """For both ends. Each must show a certificate that one of the authorities has signed."""
+    """This context is for both ends. Each must show a certificate from a trusted authority."""
 
     def __init__(self, identity: Path, authorities: Path) -> None:
         self.pointer = it = _FFI.gc(_made(_LIB.SSL_CTX_new(_LIB.TLS_method())), _LIB.SSL_CTX_free)
@@ -66,15 +66,15 @@ class Context:
 
 
 class Session:
-    """One connection's TLS, which reads and writes memory. Without a context it is only that."""
+    """This is one connection's TLS state, over memory buffers. With no context it is plaintext."""
 
     def __init__(self, context: Context | None, server_name: str | None) -> None:
-        """A client gives the name that the server's certificate must have."""
+        """Makes a session. A client gives the name that the server's certificate must have."""
         self._bios, self._ssl = (_new_bio(), _new_bio()), _FFI.NULL
         if context:
             self._ssl = it = _FFI.gc(_made(_LIB.SSL_new(context.pointer)), _LIB.SSL_free)
             for bio in self._bios:
-                _FFI.gc(bio, None)  # They are now freed along with it.
+                _FFI.gc(bio, None)  # OpenSSL now frees them along with the session.
             _LIB.SSL_set_bio(it, *self._bios)
             if server_name is None:
                 _LIB.SSL_set_accept_state(it)
@@ -85,7 +85,8 @@ class Session:
         self.addresses = tuple(map(_address_of, (self._ssl, *self._bios)))
 
     def peer(self) -> Peer | None:
-        """After the handshake, and while no thread reads: a late ticket replaces the session."""
+        """Returns the peer. Call it after the handshake, and while no thread reads, since a late
+        ticket replaces the session."""
         if not self._ssl:
             return None
         shown = _FFI.gc(_made(_LIB.SSL_get_peer_certificate(self._ssl)), _LIB.X509_free)

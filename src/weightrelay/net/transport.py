@@ -1,4 +1,4 @@
-"""The sockets that nodes call and listen on, and the options that they carry."""
+"""This module makes the sockets that nodes call and listen on, and sets their options."""
 
 import asyncio
 import contextlib
@@ -22,22 +22,25 @@ from weightrelay.runtime.tasks import cancel
 
 T = TypeVar("T")
 
-CONTROL_TOS = 0x48  # DSCP AF21: low-latency data
+CONTROL_TOS = 0x48  # This is DSCP AF21, for low-latency data.
 CHANNEL_PREAMBLE = b"\xf7"  # Neither TLS nor HTTP can begin with it.
-HANDSHAKE_S = 60.0  # from the connection, and as long as asyncio gives TLS
+HANDSHAKE_S = 60.0  # This counts from the connection, and equals asyncio's timeout for TLS.
 
 _BACKLOG = 2048
 _KEEPALIVE_S = 8
 _LOOK_FOR_DESCRIPTORS_S = 0.05
 _LOOKS_BEFORE_A_WARNING, _LOOKS_FOR_A_WARNING = 10, 200
-# What a reader that has stopped can leave waiting in the kernel, however large the send buffer.
+# A stalled reader can leave this much waiting in the kernel, however large the send buffer is.
 _UNSENT_BYTES = 2 << 20
-_TCP_NOTSENT_LOWAT = 25  # Linux's number for it. conda-forge's Python lacks the name.
+_TCP_NOTSENT_LOWAT = 25  # This is Linux's number. conda-forge's Python lacks the name.
 
 
 def make_socket(address: aiohappyeyeballs.AddrInfoType) -> socket.socket:
-    """A node that lost power and came back answers probes, but never the request that it was
-    holding. Only a packet on that very connection draws the reset that ends the wait."""
+    """Makes a socket with TCP keepalive.
+
+    A node that lost power and came back answers probes, but never the request that it was holding.
+    Only a packet on that very connection draws the reset that ends the wait.
+    """
     made = socket.socket(*address[:3])
     made.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
     for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
@@ -46,8 +49,10 @@ def make_socket(address: aiohappyeyeballs.AddrInfoType) -> socket.socket:
 
 
 def make_control_socket(address: aiohappyeyeballs.AddrInfoType) -> socket.socket:
-    """Marked, so that a network can let it pass the pieces. Replies carry the mark too where the
-    server's kernel has `net.ipv4.tcp_reflect_tos`."""
+    """Makes a socket whose packets are marked, so that a network can let them overtake pieces.
+
+    Replies carry the mark too where the server's kernel has `net.ipv4.tcp_reflect_tos`.
+    """
     made = make_socket(address)
     if made.family == socket.AF_INET6:
         made.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_TCLASS, CONTROL_TOS)
@@ -68,11 +73,11 @@ async def listening(
     serve_channel: Callable[[socket.socket, str, float], Awaitable[None]] = _hang_up,
     is_plain: bool = False,
 ) -> AsyncIterator[int]:
-    """Gives the port, for an address that left it to the kernel.
+    """Listens on an address, and yields the port, for an address that left it to the kernel.
 
-    The loop's `create_server` would keep one TLS context for good. Callers are accepted here
-    instead, each with the certificates of the moment, so that those can be rotated.
-    A port that `is_plain` takes only HTTP, without TLS.
+    The loop's `create_server` would keep one TLS context for ever. Callers are accepted here
+    instead, each with the current certificates, so that those can be rotated. A port that
+    `is_plain` takes only HTTP, without TLS.
     """
     loop = asyncio.get_running_loop()
     tasks: set[asyncio.Task[None]] = set()
@@ -137,7 +142,8 @@ async def _wait_for_descriptors(listener: socket.socket) -> None:
 
 
 async def _when_readable(it: socket.socket, read: Callable[[], T]) -> T:
-    """The loop's own `sock_accept` crashes if it is cancelled just as a caller comes."""
+    """Retries `read` until it succeeds. The loop's own `sock_accept` crashes if it is cancelled
+    just as a caller connects."""
     loop = asyncio.get_running_loop()
     while True:
         with contextlib.suppress(BlockingIOError):
@@ -151,13 +157,13 @@ async def _when_readable(it: socket.socket, read: Callable[[], T]) -> T:
 
 
 def _tune_for_http(connection: socket.socket) -> None:
-    """A server can't tell whether the caller is across the link."""
+    """Tunes a connection for the link, since a server can't tell whether the caller is there."""
     connection.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
     use_bbr(connection)
 
 
 def use_bbr(connection: socket.socket) -> None:
-    """CUBIC, the usual default, all but stops on a long link that loses one packet in 1,000."""
+    """Turns on BBR. The usual CUBIC almost stops on a long link that loses one packet in 1,000."""
     with contextlib.suppress(OSError):  # `doctor` says how to allow it.
         connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
 
@@ -181,7 +187,7 @@ def bind(address: str, stack: contextlib.ExitStack) -> list[socket.socket]:
 
 
 def _close_listeners() -> None:
-    """A trainer's forked children would keep its port from being used again."""
+    """Closes listeners in a trainer's forked child, which would otherwise keep the ports bound."""
     for listener in _LISTENERS:
         if (fd := listener.detach()) >= 0:  # The event loop would put off a plain `close`.
             os.close(fd)
