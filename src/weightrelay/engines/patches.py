@@ -1,8 +1,9 @@
-"""Decides for any engine whether a version is patched in or loaded in full, and runs the trial.
+"""This module decides, for any engine, whether a version is patched in or loaded in full.
 
-A server takes patches only after a trial. It loads a version in full, and is examined. Its ranks
-then load noise, and write other weights and then that version through their maps alone. If the
-server has any copy of the weights that a patch would miss, it is now unlike the first time.
+A server takes patches only after a self-test, called the *trial*. The server loads a version in
+full, and its logprobs and checksums are recorded. Its ranks then load noise, and write other
+weights and then that version through their maps alone. If the server has any copy of the weights
+that a patch would miss, its results now differ from the first.
 
 A rank that can't take a patch loads in full within the same call, so a wrong guess here costs only
 time. The ranks' side is `weightrelay.integrations.patching`.
@@ -26,71 +27,78 @@ from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import Layout
 from weightrelay.worker.engine import Load, PatchFile, describe
 
-PATCHED, FULL = "patch", "full: "  # `last_load` is the first, or the second and a reason.
-# Each question reaches the ranks between two steps, so those that nothing waits for are rarer.
+PATCHED, FULL = "patch", "full: "  # `last_load` is PATCHED, or FULL and a reason.
+# Each poll reaches the ranks between two steps, so polls are rarer while no load is waiting.
 _POLL_S, _EAGER_POLL_S = 0.05, 0.01
-_STAGING_S = 10.0  # of a version's 30 s. What is left after that is staged in the pause.
+# Staging may take this much of a version's 30 s. The rest is staged in the pause.
+_STAGING_S = 10.0
 # A trial may kill the server or outlast the load's timeout, and must not do so at every start.
 _MOST_UNFINISHED_TRIALS = 2
-_MOST_VERSIONS_TO_WAIT = 31  # for the next trial, after many have been put off
+_MOST_VERSIONS_TO_WAIT = 31  # This caps the backoff between trials that are postponed.
 # If two full loads differ in mean logprob, a patch may differ by a few times that, up to a limit.
 _TIMES_NOISE, _MOST_GAP = 3, 0.03
 
 
 @dataclass(frozen=True, slots=True)
 class Observation:
-    """What a server computes and holds."""
+    """This records what a server computes and holds."""
 
-    logprobs: Sequence[float]  # of fixed tokens, from a prompt and from the steps after it
-    checksums: Mapping[str, object]  # of as many of its tensors as it can list, less scratch space
+    # These are of fixed tokens, from a prompt and from the steps after it.
+    logprobs: Sequence[float]
+    # These cover all the tensors that the server can list, except scratch space.
+    checksums: Mapping[str, object]
 
     def tensors_unlike(self, other: "Observation") -> list[str]:
         return [name for name, it in other.checksums.items() if self.checksums.get(name, it) != it]
 
 
 class Ranks(Protocol):
-    """How the worker reaches the ranks of one server."""
+    """The worker reaches the ranks of one server through this interface."""
 
     @property
     def server_id(self) -> str:
-        """Is different for every start of a server."""
+        """Returns an id that differs for every start of a server."""
 
     async def verdict(self, layout: str) -> str | None:
-        """Returns "" if they take patches of that layout, or why not, or None before a trial."""
+        """Returns "" if the ranks take this layout's patches, or why not, or None if untried."""
 
     @property
     def load(self) -> Callable[[Load, Order], Awaitable[str]]:
-        """Carries out an order, and returns why they have loaded in full instead, if so."""
+        """Carries out an order, and returns why the ranks loaded in full instead, if they did."""
 
     async def observe(self, load: Load) -> Observation:
         """Examines the server under that load's token."""
 
     async def stage(self, offer: Offer) -> bool:
-        """Has them begin to stage the patch unless they have begun, and says if any is still at it.
-        They go on serving."""
+        """Has the ranks begin to stage the patch, unless they have, and returns whether any rank is
+        still staging. They go on serving."""
 
 
 class Patches:
     def __init__(self) -> None:
-        self.last_load = ""  # for `PatchingEngine`. An engine sets it after a load of its own.
-        self._tried: tuple[str, str] | None = None  # the server and the layout of the verdict
+        # This is for `PatchingEngine`. An engine also sets it after a load that bypasses this
+        # class.
+        self.last_load = ""
+        self._tried: tuple[str, str] | None = None  # The verdict is for this server and layout.
         self._verdict: str | None = None
-        self._base_hash: str | None = None  # of the version that a patch can be applied to
+        self._base_hash: str | None = None  # A patch can be applied to this version.
         self._why_no_base = "it is the first"
-        self._unfinished: dict[str, int] = {}  # the trials in a row, by layout
+        # This counts consecutive unfinished trials, by layout.
+        self._unfinished: dict[str, int] = {}
         self._put_off_count, self._versions_to_wait, self._last_hash = 0, -1, ""
-        self._awaited: int | None = None  # the identity of the last patch that was waited for
+        # This is the identity of the last patch that was waited for.
+        self._awaited: int | None = None
         self._loading = asyncio.Lock()
 
     async def stage(self, ranks: Ranks, patch: PatchFile) -> None:
         """Returns once the ranks have all of a growing patch, or can't use it."""
-        async with self._loading:  # The load may bring the patch's base.
+        async with self._loading:  # A running load may bring the patch's base.
             pass
         await self._stage(ranks, patch, _POLL_S)
 
     async def finish_staging(self, ranks: Ranks, load: Load) -> None:
         """Gives the ranks a while to stage the load's patch before they are paused for it."""
-        is_on_one_host = load.layout == load.model_layout  # Another may get its patch later.
+        is_on_one_host = load.layout == load.model_layout  # Another host may get its patch later.
         if load.patch and not (load.patch.identity == self._awaited and is_on_one_host):
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_STAGING_S):
@@ -98,7 +106,7 @@ class Patches:
             self._awaited = load.patch.identity
 
     def forget(self, why: str) -> None:
-        """Makes the next load a full one, since the ranks' weights can't be built upon."""
+        """Makes the next load a full load, since the ranks' weights can't serve as a base."""
         self._base_hash, self._why_no_base = None, why
 
     async def load(self, ranks: Ranks, load: Load) -> None:
@@ -131,7 +139,7 @@ class Patches:
             self._verdict = "the trial of patches has twice failed to finish: see the log"
 
     def _obstacle(self, ranks: Ranks, patch: PatchFile | None) -> str:
-        """Says why the ranks can't take this patch, if that can be told without asking them."""
+        """Says why the ranks can't take this patch, if that is known without asking them."""
         if self._verdict:
             return self._verdict
         if self._base_hash is None:
@@ -147,7 +155,7 @@ class Patches:
         return ""
 
     async def _stage(self, ranks: Ranks, patch: PatchFile, poll_s: float) -> None:
-        with contextlib.suppress(WeightRelayError):  # The load says what is wrong with the server.
+        with contextlib.suppress(WeightRelayError):  # The next load will report the error.
             while not self._obstacle(ranks, patch):
                 if not await ranks.stage(Offer.of(patch)):
                     self._awaited = patch.identity
@@ -155,14 +163,17 @@ class Patches:
                 await asyncio.sleep(poll_s)
 
     def _is_trial_due(self, load: Load) -> bool:
-        """Counts the versions for which a trial that was put off still has to wait."""
+        """Counts down the versions for which a postponed trial waits, and returns if it is due."""
         is_new, self._last_hash = load.hash != self._last_hash, load.hash
         self._versions_to_wait -= is_new
         return self._versions_to_wait < 0
 
     async def _try_and_load(self, ranks: Ranks, load: Load, layout: str) -> str:
-        """A trial is put off, and does not count as unfinished, if the version's logits are not
-        numbers or if the host's other engines have needed the buffer."""
+        """Runs a trial, and then loads in full.
+
+        The trial is postponed, and doesn't count as unfinished, if the logits are not numbers or
+        the host's other engines have needed the buffer.
+        """
         unfinished = self._unfinished.get(layout, 0)
         try:
             verdict = await self._try(ranks, load, layout)
@@ -186,9 +197,9 @@ class Patches:
         self._put_off_count += 1
 
     async def _try(self, ranks: Ranks, load: Load, layout: str) -> str | None:
-        """Returns the verdict, or None if this version can't give one. It needs a full load after.
+        """Runs a trial, and returns the verdict, or None if this version can't give one.
 
-        The trial counts as unfinished until that load has succeeded.
+        A full load must follow, and the trial counts as unfinished until that load has succeeded.
         """
         began_s = now_s()
         await ranks.load(first := _aside(load), Order(layout))
@@ -199,7 +210,7 @@ class Patches:
             logger.warning("patches can't be tried on this version: %s", describe(error))
             return None
         verdict = await _departure(ranks, load, layout, loaded)
-        await load.until_written()  # It raises if the buffer has been written meanwhile.
+        await load.until_written()  # This raises if the buffer has been overwritten meanwhile.
         if verdict:
             logger.warning("the engine gets only full loads, because %s", verdict)
         else:
@@ -208,7 +219,7 @@ class Patches:
 
 
 async def _departure(ranks: Ranks, load: Load, layout: str, loaded: Observation) -> str:
-    """Says how a patched server differs from that fully loaded one, or why it can't be patched."""
+    """Says how a patched server differs from the fully loaded one, or why it can't be patched."""
     for step in "begin", "end":
         if refusal := await ranks.load(own := _aside(load), Order(layout, trial=step)):
             return refusal
@@ -220,7 +231,8 @@ async def _departure(ranks: Ranks, load: Load, layout: str, loaded: Observation)
         return f"in a trial, patching left {some_of(stale)} otherwise than a full load"
     if (gap := _gap(loaded, patched)) == 0:
         return ""
-    await ranks.load(again := _aside(load), Order(layout))  # Some kernels add in any order.
+    # Measure the noise, since some kernels add in a varying order.
+    await ranks.load(again := _aside(load), Order(layout))
     if gap <= min(_TIMES_NOISE * _gap(loaded, await ranks.observe(again)), _MOST_GAP):
         return ""
     return f"in a trial, the patched server's logprobs were off by {gap:.2g}"

@@ -1,4 +1,4 @@
-"""The messages about patches that a worker sends to the ranks of any engine.
+"""This module defines the messages about patches that a worker sends to any engine's ranks.
 
 Both sides import this module. The worker's side is `weightrelay.engines.patches`.
 """
@@ -13,7 +13,7 @@ from weightrelay.worker.engine import PatchFile
 
 
 class Offer(msgspec.Struct, frozen=True):
-    """A `PatchFile` without its layout, which is large, and which a rank has from its last load."""
+    """This is a `PatchFile` without its layout, which is large and which a rank already has."""
 
     path: str
     identity: int
@@ -28,7 +28,7 @@ class Offer(msgspec.Struct, frozen=True):
 
 
 class Order(msgspec.Struct, frozen=True):
-    """Comes with a load of a version's own weights, with no adapter.
+    """An order comes with each load of a version's own weights, with no adapter.
 
     Ranks that can't take the `patch`, or that step of the `trial`, load the version in full before
     they answer, and say why. So after any answer they hold what they were asked to hold.
@@ -39,7 +39,7 @@ class Order(msgspec.Struct, frozen=True):
     # At "begin" the ranks learn their map, and are left with made-up weights. At "end" they write
     # the version over those through the map alone.
     trial: Literal["begin", "end"] | None = None
-    # With the full load that follows a trial: "" if it has passed, and otherwise why not.
+    # This comes with the full load after a trial. It is "" for a pass, and otherwise the reason.
     verdict: str | None = None
     # If False, the buffer may not have the version yet. Ranks that can't take the patch by itself
     # then refuse the load, and hold nothing.

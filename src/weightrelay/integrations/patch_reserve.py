@@ -1,4 +1,4 @@
-"""Decides how much memory an engine's rank sets aside for staging patches."""
+"""This module decides how much memory an engine's rank sets aside for staging patches."""
 
 import math
 import os
@@ -16,9 +16,9 @@ _LEAST_BYTES = 1 << 20
 def reserve_bytes(weights_bytes: int, room_bytes: float = math.inf) -> int:
     """Returns the size for a rank with that many bytes of weights, or 0 if patches are turned off.
 
-    `room_bytes` is what the device has left, mostly for the engine's cache. Unless the operator has
-    chosen a share, the reserve takes only a quarter of that, since a patch that doesn't fit costs
-    a full load, and a cache that doesn't fit stops the engine.
+    `room_bytes` is what the device has left, mostly for the engine's KV cache. Unless the operator
+    has chosen a share, the reserve takes at most a quarter of that. A patch that doesn't fit only
+    costs a full load, but a cache that doesn't fit stops the engine.
     """
     if not (given := os.environ.get(VARIABLE)):
         usual = min(_USUAL_SHARE * weights_bytes, _MOST_OF_ROOM * room_bytes)

@@ -1,4 +1,5 @@
-"""Gives a vLLM server its orders to load, and reaches its ranks for `engines.patches`."""
+"""This module sends a vLLM server its orders to load, and reaches its ranks for
+`engines.patches`."""
 
 import asyncio
 import contextlib
@@ -49,7 +50,7 @@ class VllmRanks:
         return said
 
     async def observe(self, load: Load) -> Observation:
-        """It shows no image, which may kill a server that is used for text alone."""
+        """Examines the server without an image, which may kill a server that is only for text."""
         found = await examine(self.server, load.token, shows_image=False)
         kept = {
             n: it for n, it in found.checksums.items() if not is_scratch(n, self.scratch_tensors)
@@ -61,18 +62,18 @@ class VllmRanks:
 
 
 async def order_load(server: Connection, load: Load, more: Json) -> Outcome:
-    """Returns once the server holds the load. After BadWeights the server is still sound."""
+    """Returns once the server holds the load. After BadWeights the server is still healthy."""
     order: Json = {"token": load.token, "path": str(load.path.absolute())}
     order |= {"hash": load.hash, "follows": load.follows} | more
     return await first_of(_order(server, order, load.version), _watch_for_stalls(server))
 
 
 async def _watch_for_stalls(server: Connection) -> NoReturn:
-    """During a load, which first waits for the last step on the old weights."""
+    """Polls for a stall during a load, which first waits for the old weights' last step."""
     try:
         while True:
             await asyncio.sleep(_ASK_EVERY_S)
-            with contextlib.suppress(aiohttp.ClientError, OSError):  # The load fails too.
+            with contextlib.suppress(aiohttp.ClientError, OSError):  # The load will fail too.
                 async with server.session.get(HELD) as reply:
                     server.is_stalled = reply.status == STALLED
     finally:

@@ -1,4 +1,4 @@
-"""Lets an engine's rank take a patch in place of a full load, for any engine and on any device.
+"""This package lets any engine's rank take a patch in place of a full load, on any device.
 
 - `learning` finds where each element of the checkpoint lies in the rank's memory, by loading
   `probes` through the engine's own loader. The result is a map, made of `links`.
@@ -8,6 +8,6 @@
   `devices` has those operations, as native loops for a CPU and in torch for other devices.
 - `rank` is what an engine calls. It puts these steps in order, and has the ranks vote on each.
 
-Whatever is in doubt raises `NeedsFullLoad`, whose message gives the reason. This package runs in an
-engine's process, and imports nothing of any engine. See journal/patch-maps.md.
+Any doubt raises `NeedsFullLoad`, whose message gives the reason. This package runs in an engine's
+process, and imports nothing of any engine. See journal/patch-maps.md.
 """

@@ -1,7 +1,8 @@
-"""The operations on a rank's weights and its reserve: native loops on a CPU, and torch's elsewhere.
+"""This module operates on a rank's weights and its *reserve*, the memory for a staged patch.
 
-Both kinds take the same blocks, and give the same bits and the same sums. Staging itself always
-runs on the host, so another device receives only its own cells and values.
+A CPU uses native loops, and other devices use torch. Both take the same blocks, and give the same
+bits and the same sums. Staging itself always runs on the host, so another device receives only its
+own cells and values.
 """
 
 import contextlib
@@ -20,9 +21,9 @@ from weightrelay.codec.torch_sums import sums_of
 from weightrelay.integrations.patching.links import CELL_DTYPES, INDEX_DTYPES, cells_of
 from weightrelay.weights.layout import Column
 
-_MAP_NORESERVE = 0x4000  # Linux's value, which the mmap module lacks before Python 3.13
+_MAP_NORESERVE = 0x4000  # This is Linux's value, which the mmap module lacks before Python 3.13.
 _SPAN_ROWS = 256  # A thread sums 8 MiB of a storage at a time.
-_SHARES_PER_THREAD = 8  # This many keep the threads evenly busy, and seldom need Python's lock.
+_SHARES_PER_THREAD = 8  # This many keep the threads evenly busy, and seldom need the GIL.
 
 
 class Device(Protocol):
@@ -39,7 +40,7 @@ class Device(Protocol):
         """Writes the blocks, keeps what they replace, and notes which are exchanged or wrong."""
 
     def undo(self, storages: Sequence[Any], blocks: cells.Table) -> None:
-        """Puts back what the exchanged blocks have replaced."""
+        """Restores the values that the exchanged blocks have replaced."""
 
     def sums(self, storages: Sequence[Any]) -> Column:
         """Returns `sums_of` each storage, end to end."""
@@ -60,7 +61,7 @@ class Host:
         return self._reserve[start:]
 
     def keep(self, start: int, size_bytes: int) -> None:
-        """The room is the reserve itself."""
+        """Does nothing, since the room is the reserve itself."""
 
     def exchange(self, storages: Sequence[Any], blocks: cells.Table, wanted: bool = True) -> None:
         arrays = tuple(it.numpy() for it in storages)
@@ -82,7 +83,7 @@ class Host:
 
 
 class Accelerator:
-    """It waits for the device only once in each call."""
+    """This class operates through torch, and waits for the device only once in each call."""
 
     block_bytes = 64 << 20  # Each operation is a kernel launch, so few blocks are better.
     rest_s = 0.05
@@ -106,7 +107,8 @@ class Accelerator:
             for block, memory, places, values in self._views(storages, blocks):
                 new = values.clone()
                 torch.index_select(memory, 0, places, out=values)
-                block["is_exchanged"] = True  # before the first write, since that may stop halfway
+                # Mark the block before the write, which may stop halfway.
+                block["is_exchanged"] = True
                 memory.scatter_(0, places.long(), new)
                 old_sums.append(values.sum(dtype=torch.int64))
         if old_sums:
@@ -141,14 +143,14 @@ def threads(most: int) -> ThreadPoolExecutor:
     """
     cores = set[int]()
     for thread in os.listdir("/proc/self/task"):  # noqa: PTH208
-        with contextlib.suppress(ProcessLookupError):  # It has just ended.
+        with contextlib.suppress(ProcessLookupError):  # The thread has just ended.
             cores |= os.sched_getaffinity(int(thread))
     count = min(most, len(cores))
     return ThreadPoolExecutor(count, "weightrelay-patch", os.sched_setaffinity, (0, cores))
 
 
 def split(rows: cells.Table, costs: Column, count: int) -> list[cells.Table]:
-    """Returns at most `count` views that together have the rows, and that cost about the same."""
+    """Splits the rows into at most `count` views of about the same cost."""
     starts = costs.cumsum() - costs
     shares = starts * count // max(1, costs.sum())
     return np.split(rows, np.flatnonzero(np.diff(shares)) + 1)

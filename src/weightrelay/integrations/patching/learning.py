@@ -1,11 +1,12 @@
-"""Learns a rank's map by loading probes through the engine's own loader, and proves it.
+"""This module learns a rank's map by loading probes through the engine's loader, and verifies it.
 
-The probes only suggest links. The proof loads noise, and then the real weights. Under both, every
-link must hold exactly its elements, and what the links leave of a storage must be the same. A
-storage that fails is *derived*, and no patch is written to it.
+The probes only suggest links. To verify them, the rank loads noise, and then the real weights.
+Under both, every link must hold exactly its elements, and the unlinked rest of a storage must be
+the same. A storage that fails is *derived* from the weights, and no patch is written to it.
 
-No proof can show a copy that the listing lacks. So the engine must also load noise, write the
-weights over it through the map alone, and see that it then computes a full load's logprobs.
+That can't reveal a copy of the weights that the engine's listing lacks. So the engine must also
+load noise, write the weights over it through the map alone, and then compute a full load's
+logprobs.
 """
 
 from collections import defaultdict
@@ -30,22 +31,23 @@ from weightrelay.integrations.patching.links import (
 from weightrelay.integrations.patching.probes import CODES, Probes
 from weightrelay.integrations.weight_memory import checksum
 
-_MOST_COPIES = 16  # of one element in one storage. A storage with more counts as derived.
+_MOST_COPIES = 16  # A storage with more copies of one element than this counts as derived.
 _SCAN_CELLS = 1 << 22
 
 _Links = dict[str, list[Link]]
-_Masks = tuple[bytes, bytes]  # which rows and which columns of a tensor a link has, a bit for each
+_Masks = tuple[bytes, bytes]  # These are bitmaps of the rows and of the columns that a link has.
 
 
 @dataclass(frozen=True, slots=True)
 class Engine:
-    """What an engine's rank hands to this package."""
+    """An engine's rank hands these functions to this package."""
 
-    # Lists the model's memory afresh, as `weight_memory.storages_of` does, without scratch space.
+    # This lists the model's memory afresh, like `weight_memory.storages_of`, without scratch space.
     storages: Callable[[], Mapping[str, Any]]
-    # Copies a whole checkpoint into the model. Each lookup makes a tensor, so it should keep few.
+    # This copies a whole checkpoint into the model. Each lookup makes a tensor, so it should keep
+    # few.
     load: Callable[[Mapping[str, Any]], object]
-    # Returns what each of the model's ranks has given it, like `all_gather_object`.
+    # This returns each rank's argument, like `all_gather_object`.
     gather: Callable[[Any], list[Any]] = lambda own: [own]
 
 
@@ -132,7 +134,7 @@ def _suggest(engine: Engine, probes: Probes) -> _Links:
     }
     digits: dict[tuple[str, int], list[Any]] = {key: [] for key, it in marked.items() if len(it)}
     for place in range(probes.digit_count):
-        del storages  # A load may replace them, and must then be able to free them.
+        del storages  # A load may replace the storages, and must then be able to free them.
         _load(engine, probes.digits(place), "a probe")
         storages = engine.storages()
         for name, width in list(digits):
@@ -162,8 +164,8 @@ def _marked_cells(storage: Any, width: int) -> Any:
 
 
 def _decode(cells: Table, read: list[Table], width: int, probes: Probes) -> tuple[Table, Table]:
-    """Returns the cells that spell a number, and their numbers. A constant that happens to equal
-    the marker spells none."""
+    """Returns the cells whose digits form a valid number, and those numbers. A constant that
+    happens to equal the marker forms none."""
     code, count = CODES[width], probes.starts[width][-1]
     numbers, is_valid = np.zeros(len(cells), np.int64), np.ones(len(cells), bool)
     for bits in read:
@@ -181,7 +183,8 @@ def _fit(
     owners = starts.searchsorted(numbers, "right") - 1
     present = np.flatnonzero(np.bincount(owners))
     ends = np.cumsum(starts[present + 1] - starts[present])
-    shifts = np.zeros(len(starts), np.int64)  # They close the gaps between the present tensors.
+    # The shifts close the gaps between the present tensors.
+    shifts = np.zeros(len(starts), np.int64)
     shifts[present] = ends - starts[present + 1]
     slots = numbers + shifts[owners]
     for _ in range(_MOST_COPIES):

@@ -1,9 +1,9 @@
-"""The map from a checkpoint's elements to a rank's memory.
+"""This module defines the map from a checkpoint's elements to a rank's memory.
 
-A tensor is seen as a matrix whose columns are its last dimension. A *link* says that element
-(r, c) lies in one storage at the cell `base + rows[r] + columns[c]`, where a *cell* is as wide as
-the element. That describes slices, transposes, padding and the tiles of most kernels. A tensor has
-one link for each copy that the rank holds of it, or of a part of it.
+A tensor is seen as a matrix whose columns are its last dimension. A *link* says that element (r, c)
+lies in one storage at the cell `base + rows[r] + columns[c]`, where a *cell* is as wide as the
+element. That describes slices, transposes, padding and the tiles of most kernels. A tensor has one
+link for each copy that the rank holds of it, or of a part of it.
 """
 
 from collections.abc import Callable, Iterator, Mapping
@@ -17,13 +17,13 @@ from numpy.typing import NDArray
 from weightrelay.errors import WeightRelayError
 
 Table = NDArray[np.int64]
-Axes = tuple[tuple[int, int], ...]  # each one's size and stride, from the outermost
+Axes = tuple[tuple[int, int], ...]  # This has each axis's size and stride, outermost first.
 
-CELL_DTYPES = {1: torch.int8, 2: torch.int16, 4: torch.int32}  # by width in bytes
+CELL_DTYPES = {1: torch.int8, 2: torch.int16, 4: torch.int32}  # The keys are widths in bytes.
 INDEX_DTYPES = {4: torch.int32, 8: torch.int64}
-ABSENT = -1  # in a `Table`, for a row or a column that the link doesn't have
+ABSENT = -1  # In a `Table`, this marks a row or a column that the link doesn't have.
 _NARROW_CELLS = 1 << 30  # Below this, the sum of any two entries of tables fits in 32 bits.
-_BLOCK_CELLS = 1 << 22  # which bounds the temporary memory of a pass over a whole tensor
+_BLOCK_CELLS = 1 << 22  # This bounds the temporary memory of a pass over a whole tensor.
 
 
 class NeedsFullLoad(WeightRelayError):
@@ -45,14 +45,14 @@ def failure_of(step: Callable[[], object]) -> str:
 class Link:
     storage: str
     storage_bytes: int
-    width: int  # of a cell, in bytes
+    width: int  # This is a cell's size in bytes.
     base: int
-    shape: tuple[int, int]  # of the tensor
-    box: tuple[range, range]  # the least range of rows, and of columns, that has all of the link's
+    shape: tuple[int, int]  # This is the tensor's shape as a matrix.
+    box: tuple[range, range]  # This is the bounding box of the link's rows and columns.
     # These two are on the storage's device. An absent entry is so negative that any sum is too.
     rows: Any
     columns: Any
-    axes: tuple[Axes, Axes] | None  # of its rows and columns, if the box is a strided view
+    axes: tuple[Axes, Axes] | None  # These describe the box, if it is a strided view.
 
     def holds(self, storage: Any, tensor: Any) -> bool:
         """Returns whether the link's cells have exactly the bits of this checkpoint tensor."""
@@ -90,27 +90,28 @@ class Link:
 
 @dataclass(frozen=True, slots=True)
 class Map:
-    """What one rank has learned and proved about one layout."""
+    """This is what one rank has learned and verified about one layout."""
 
-    tensors: Mapping[str, tuple[int, int]]  # each tensor's number of elements, and their width
-    links: Mapping[str, list[Link]]  # by tensor
-    sizes_bytes: Mapping[str, int]  # of the storages that the links explain completely
-    # The storages that depend on the weights in another way. Their layers must be reloaded.
+    # This has each tensor's number of elements, and their width.
+    tensors: Mapping[str, tuple[int, int]]
+    links: Mapping[str, list[Link]]  # The keys are tensors' names.
+    sizes_bytes: Mapping[str, int]  # These are the storages that the links explain completely.
+    # These storages depend on the weights in another way. Their layers must be reloaded.
     derived: frozenset[str]
-    # The tensors with an element that no rank has a link for. Such a tensor feeds a derived
+    # These tensors have an element that no rank has a link for. Such a tensor feeds a derived
     # storage, or is packed into memory that can't be seen, or is not used at all.
     unplaced: frozenset[str]
-    ties: Mapping[str, str]  # from a tensor to the one that it must equal
+    ties: Mapping[str, str]  # This maps a tensor to the tensor that it must equal.
 
 
 class Linker:
-    """Makes links that share their tables, since all layers and experts have the same few."""
+    """This class makes links that share their tables, since layers and experts repeat a few."""
 
     def __init__(self) -> None:
         self._tables: dict[tuple[bytes, Any, Any], Any] = {}
 
     def link(self, name: str, storage: Any, width: int, rows: Table, columns: Table) -> Link:
-        """Takes the cells of one column of the tensor as `rows`, and of one row as `columns`."""
+        """Makes a link. `rows` has the cells of one column, and `columns` those of one row."""
         has_rows, has_columns = np.flatnonzero(rows != ABSENT), np.flatnonzero(columns != ABSENT)
         crossing = np.intersect1d(rows[has_rows], columns[has_columns], assume_unique=True)[0]
         least_row, least_column = rows[has_rows].min(), columns[has_columns].min()

@@ -1,17 +1,14 @@
-"""Swaps a staged patch into a rank's weights, checks all of them, and can undo the swap.
+"""This module swaps a staged patch into a rank's weights, checks them all, and can undo the swap.
 
-    patcher.anchor()                      after each full load
-    staging = patcher.begin(patch)        while the engine serves
-    staging.advance(pool)                 until it is whole
-    patcher.finish()
-    patcher.exchange()                    in the pause
-    patcher.check()
-    patcher.accept() or patcher.undo()    as all ranks have voted
+1. After each full load, the caller calls `anchor`.
+2. While the engine serves, it calls `begin`, `Staging.advance` until that is whole, and `finish`.
+3. In the pause, it calls `exchange` and `check`.
+4. It then calls `accept` or `undo`, as all the ranks have voted.
 
 The invariant is that the patcher knows the checksums of the loaded version, or else refuses every
-patch until the next `anchor`. They follow from a full load's checksums and from the changes since,
-so damage is never taken for the truth. Only `write_left_out` reads them from memory again, and that
-memory has just passed the check or been compared with the checkpoint.
+patch until the next `anchor`. Those checksums are computed from a full load's and from the changes
+since, so corrupt memory is never taken as the reference. Only `write_left_out` reads them from
+memory again, and that memory has just passed the check or been compared with the checkpoint.
 """
 
 import enum
@@ -52,13 +49,13 @@ def reserve(size_bytes: int, device: Any) -> Any:
 
 
 class Patcher:
-    """Takes patches for one rank. Only one thread at a time may call it or its staging."""
+    """This class patches one rank. Only one thread at a time may call it or its staging."""
 
     def __init__(
         self, engine: Engine, learned: Map, reserved: Any, handled: Collection[str] = ()
     ) -> None:
-        """`handled` names the derived storages that the engine reloads with every patch, and the
-        tensors beyond the map's reach that it reloads likewise or has no use for."""
+        """Makes a patcher. `handled` names the derived storages that the engine reloads with every
+        patch, and the unmapped tensors that the engine also reloads or doesn't use."""
         if stale := learned.derived - set(handled):
             raise NeedsFullLoad(f"the engine derives {some_of(sorted(stale))} from the weights")
         if not learned.sizes_bytes:
@@ -74,15 +71,17 @@ class Patcher:
         self._staging: Staging | None = None
         self._blocks = np.zeros(0, cells.BLOCK)
         self._sums = self._next_sums = np.zeros(0, np.int64)
-        self._left_out: set[str] = set()  # Their new values have yet to be written.
+        self._left_out: set[str] = set()  # These tensors' new values have yet to be written.
         self.state = State.UNKNOWN
 
     def forget(self) -> None:
-        """Lets go of the weights. Call it before a full load, which may fail or replace them."""
+        """Drops the references to the weights. Call it before a full load, which may replace
+        them."""
         self.state, self._storages, self._staging = State.UNKNOWN, {}, None
 
     def anchor(self) -> None:
-        """Takes the memory as it is for the loaded version. Call it straight after a full load."""
+        """Records the memory's checksums as the loaded version's. Call it right after a full
+        load."""
         self.forget()
         storages = mapped_storages(self._engine, self._map)
         if apart := [name for name, it in storages.items() if it.device != self._place]:
@@ -100,7 +99,7 @@ class Patcher:
         return self._staging
 
     def drop(self) -> None:
-        """Drops a patch that was not exchanged, and lets go of its file."""
+        """Drops a patch that was not exchanged, and releases its file."""
         self._expect(State.READY, State.STAGING, State.STAGED)
         self.state, self._staging = State.READY, None
 
@@ -174,10 +173,13 @@ class Patcher:
         self._sums, self.state = self._next_sums, State.READY
 
     def undo(self) -> None:
-        """Puts back what the exchange has replaced, however far it got. It raises unless the mapped
-        memory then has the old version's checksums. Reloaded layers are the engine's to undo."""
+        """Restores what the exchange has replaced, however far it got.
+
+        It raises unless the mapped memory then has the old version's checksums. The engine must
+        undo any reloaded layers itself.
+        """
         if self.state in (State.READY, State.STAGING, State.STAGED):
-            return  # Another rank has failed before this one has written anything.
+            return  # Another rank failed before this rank wrote anything.
         self._expect(State.EXCHANGED, State.CHECKED)
         self.state = State.UNKNOWN
         self.device.undo([*self._storages.values()], self._blocks)

@@ -1,4 +1,4 @@
-"""Says what a rank must do with each chunk of a layout's patches. It is made once for each layout.
+"""This module plans, once for each layout, what a rank must do with each chunk of a patch.
 
 A *job* is one chunk and one link that reaches into it. A rank has no job for a chunk whose rows
 belong to other ranks, so it never reads that chunk's record.
@@ -18,7 +18,8 @@ _ABSENT_ENTRY = -(1 << 62)
 
 class Plan:
     def __init__(self, learned: Map, layout: Layout, ignored: Collection[str]) -> None:
-        """`ignored` names the tensors that may change although no patch reaches them."""
+        """Makes a plan. `ignored` names the tensors that may change although no patch reaches
+        them."""
         _check_fits(learned, layout)
         self.layout = layout
         numbers = {name: at for at, name in enumerate(learned.sizes_bytes)}
@@ -38,7 +39,8 @@ class Plan:
         # These three have a row for each job, in the order of the storages.
         self.chunks: Column = np.fromiter((it for span in spans for it in span), np.int64)
         self.jobs = _table(cells.JOB, "rows_at", jobs).repeat(counts)
-        self.blocks = _table(cells.BLOCK, "storage", blocks).repeat(counts)  # for that job alone
+        # Each block here covers only its own job.
+        self.blocks = _table(cells.BLOCK, "storage", blocks).repeat(counts)
         self.jobs["first_element"] = layout.chunk_offsets_bytes[self.chunks] // self.blocks["width"]
         self.jobs["element_count"] = layout.chunk_sizes_bytes[self.chunks] // self.blocks["width"]
 
@@ -60,7 +62,7 @@ def _check_fits(learned: Map, layout: Layout) -> None:
 
 
 def _entries_of(links: Sequence[Link]) -> tuple[Column, dict[int, int]]:
-    """Returns the distinct tables end to end on the host, and by each table's id its start."""
+    """Returns the distinct tables end to end on the host, and each table's start by its id."""
     tables = {id(it): it for link in links for it in (link.rows, link.columns)}
     starts = np.cumsum([0, *map(len, tables.values())]).tolist()
     entries = np.concatenate([it.cpu().numpy() for it in tables.values()], dtype=np.int64)

@@ -1,7 +1,7 @@
-"""Memory for made-up tensors, such that making one costs little for each of its bytes.
+"""This module provides memory for synthetic tensors, so that making one costs little per byte.
 
-Every rank is given every tensor of every probe, and may read only an eighth of each. If it had to
-fill them all, learning would grow with the whole model, and take minutes for a large one.
+Every rank is given every tensor of every probe, and may read only an eighth of each. If a rank had
+to fill them all, learning would grow with the whole model, and take minutes for a large model.
 """
 
 import os
@@ -18,26 +18,26 @@ from numpy.typing import NDArray
 from weightrelay.runtime.host import memory_file
 
 _BLOCK_BYTES = 1 << 20
-_IDLE_MATRICES = 2  # It drops its idle matrices if they take more than this many of the largest.
+_IDLE_MATRICES = 2  # Idle matrices are dropped if they take more than this many of the largest.
 
 Bits = NDArray[np.signedinteger[Any]]
 
 
 class RandomPool:
-    """Random bits of one width, of which each tensor is a copy-on-write mapping.
+    """This pool holds random bits of one width. Each tensor is a copy-on-write mapping of it.
 
     The pool grows to the largest tensor, and is the same in every process.
     """
 
     def __init__(self, width: int, adjust: Callable[[Bits], object]) -> None:
-        """`adjust` edits each new block in place, for example to keep its values finite."""
+        """Makes a pool. `adjust` edits each new block in place, as to keep its values finite."""
         self._width, self._adjust = width, adjust
         self._file = os.fdopen(memory_file("weightrelay-noise"), "wb", buffering=0)
         weakref.finalize(self, self._file.close)
         self._lock = threading.Lock()
 
     def bytes_at(self, start_bytes: int, size_bytes: int) -> Any:
-        """Returns a tensor of bytes. Whatever is written to it stays its own."""
+        """Returns a tensor of bytes. Writes to it don't reach the pool."""
         end_bytes = start_bytes + size_bytes
         with self._lock:
             while (filled_bytes := self._file.tell()) < end_bytes:
@@ -52,7 +52,7 @@ class RandomPool:
 
 
 class MatrixPool:
-    """Lends matrices that began as zeros, and takes each back once nothing refers to it.
+    """This pool lends matrices that began as zeros, and takes each back once it is unreferenced.
 
     A matrix keeps what its last borrower wrote, so all must write the same places for one shape.
     """
@@ -62,7 +62,7 @@ class MatrixPool:
         self._largest_bytes = 0
 
     def borrow(self, shape: tuple[int, int], width: int, kind: object) -> Bits:
-        """Only borrowers of the same `kind` share a matrix."""
+        """Lends a matrix. Only borrowers of the same `kind` share a matrix."""
         try:
             matrix = self._idle[kind, width].pop()
         except IndexError:

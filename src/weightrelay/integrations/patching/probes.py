@@ -1,4 +1,4 @@
-"""Made-up checkpoints that show where an engine's loader puts each element.
+"""This module makes *probes*: synthetic checkpoints that show where a loader puts each element.
 
 A probe is zero except in a few rows and columns of each tensor, the *anchors*. Every element there
 has a number. The first probe gives them all one marker, which shows their cells in the engine's
@@ -21,15 +21,15 @@ from weightrelay.integrations.patching.pools import MatrixPool, RandomPool
 
 _ANCHORS = 16  # Every slice of an eighth of a matrix's rows, or of its columns, has at least one.
 _NOISE_SHIFT_BYTES = 64  # Each tensor's noise begins this much later in the pool than the last's.
-_MANY_ELEMENTS, _SMALL = 1 << 16, 2.0**-6  # for `disturbed`
+_MANY_ELEMENTS, _SMALL = 1 << 16, 2.0**-6  # These are for `disturbed`.
 
 
 @dataclass(frozen=True, slots=True)
 class Code:
-    """How cells of one width spell numbers. No marker is a digit, or is a part of another."""
+    """This is how cells of one width encode numbers. No marker is a digit, or part of a marker."""
 
     marker: int
-    zero: int  # the bits of the digit 0
+    zero: int  # These are the bits of the digit 0.
     digit_bits: int
 
 
@@ -38,7 +38,7 @@ CODES = {1: Code(0x4B, 0x08, 6), 2: Code(0x4455, 0x0400, 14), 4: Code(0x41234567
 
 @dataclass(frozen=True, slots=True)
 class Cross:
-    """A tensor's anchors. Their elements are numbered along the rows, and then down the columns."""
+    """These are a tensor's anchors, numbered along the rows and then down the columns."""
 
     shape: tuple[int, int]
     rows: Table
@@ -69,7 +69,7 @@ class Cross:
 
 
 class Probes:
-    """Makes the probes and the noise for one checkpoint. All ranks make the same ones.
+    """This class makes the probes and the noise for one checkpoint. All ranks make the same ones.
 
     Booleans and integers of several bytes keep their real values, since a loader may use them as
     sizes or indices. So do elements that are wider than any cell.
@@ -78,8 +78,8 @@ class Probes:
     def __init__(self, checkpoint: Mapping[str, Any], ties: Mapping[str, str]) -> None:
         self._checkpoint, self._ties = checkpoint, ties
         self.crosses: dict[str, Cross] = {}
-        self.names: dict[int, list[str]] = {}  # by width, in the order of their numbers
-        self._firsts: dict[str, int] = {}  # each tensor's first number
+        self.names: dict[int, list[str]] = {}  # These are by width, in the order of their numbers.
+        self._firsts: dict[str, int] = {}  # This has each tensor's first number.
         self._matrices = MatrixPool()
         self._noise_pool = cache(_noise_pool)
         self._noise_starts = {name: at * _NOISE_SHIFT_BYTES for at, name in enumerate(checkpoint)}
@@ -91,7 +91,8 @@ class Probes:
                 self.names.setdefault(it.itemsize, []).append(name)
                 self._firsts[name] = counts[it.itemsize]
                 counts[it.itemsize] += self.crosses[name].size
-        self.starts = {  # by width, the first number of each tensor, and then the count of all
+        # For each width, this has the first number of each tensor, and then the total count.
+        self.starts = {
             width: np.array([*(self._firsts[it] for it in names), counts[width]])
             for width, names in self.names.items()
         }
@@ -114,7 +115,7 @@ class Probes:
             own = self._noise_pool(like.dtype).bytes_at(self._noise_starts[name], like.nbytes)
             return own.view(like.dtype).view(like.shape)
 
-        self._matrices = MatrixPool()  # The probes are over.
+        self._matrices = MatrixPool()  # Free the probes' matrices.
         return self._made(noise)
 
     def zeros(self) -> Mapping[str, Any]:
@@ -183,7 +184,7 @@ class _Lazy(Mapping[str, Any]):
 
 @cache
 def _cross_of(shape: tuple[int, ...]) -> Cross:
-    """A stack of experts gets as many anchor rows as its matrices would get apart."""
+    """Chooses a tensor's anchors. A stack of experts gets as many as its matrices would apart."""
     rows, columns = math.prod(shape[:-1]), math.prod(shape[-1:])
     anchor_rows = _spread(rows, _ANCHORS * math.prod(shape[:-2]))
     return Cross((rows, columns), anchor_rows, _spread(columns, _ANCHORS))
@@ -191,7 +192,7 @@ def _cross_of(shape: tuple[int, ...]) -> Cross:
 
 def _spread(length: int, count: int) -> Table:
     """Picks one index from each of `count` equal stretches. The picks are irregular, since a loader
-    may part the odd rows from the even ones, or the two halves of every head."""
+    may separate the odd rows from the even rows, or the two halves of every head."""
     bounds = np.linspace(0, length, min(count, length) + 1).astype(np.int64)
     golden_shares = np.arange(len(bounds) - 1) * (math.sqrt(5) - 1) / 2 % 1
     picks: Table = bounds[:-1] + (np.diff(bounds) * golden_shares).astype(np.int64)
@@ -217,7 +218,7 @@ def _noise_pool(dtype: Any) -> RandomPool:
 
 
 def _pool_of_small_values(dtype: Any) -> RandomPool:
-    """Its values have one exponent, and a random sign and mantissa."""
+    """Returns a pool whose values have one exponent, and a random sign and mantissa."""
     sign = -(1 << 8 * dtype.itemsize - 1) if torch.finfo(dtype).min < 0 else 0
     kept = sign | round(1 / torch.finfo(dtype).eps) - 1
     exponent = int(torch.tensor(_SMALL, device="cpu").to(dtype).view(CELL_DTYPES[dtype.itemsize]))

@@ -1,12 +1,11 @@
-"""The whole sequence by which one rank of any engine takes patches.
+"""This module runs the whole sequence by which one rank of any engine takes patches.
 
-    rank.learn(checkpoint)                  once for each layout
-    rank.begin_trial(checkpoint)            The engine then computes a step.
-    rank.end_trial(checkpoint)              The engine must then give a full load's logprobs.
-    rank.anchor(hash)                       after the trial, and after each later full load
-    rank.stage(patch)                       while the engine serves
-    rank.swap(patch, hash)                  in the pause
-    rank.forget()                           before each full load
+1. `learn` is called once for each layout.
+2. `begin_trial` follows, and the engine then computes a step.
+3. `end_trial` follows, and the engine must then give a full load's logprobs.
+4. `anchor` is called after the trial, and after each later full load.
+5. `stage` is called while the engine serves, and `swap` in the pause.
+6. `forget` is called before each full load.
 
 A method that returns a string is *collective*: all ranks must call it together, and all get the
 same answer. That is "" if all have succeeded, and otherwise the reason why the engine needs a full
@@ -34,18 +33,19 @@ from weightrelay.worker.engine import PatchFile
 
 
 class PatchingRank:
-    """Takes patches for one rank. Only the thread that runs the model may call it."""
+    """This class takes patches for one rank. Only the thread that runs the model may call it."""
 
     def __init__(self, engine: Engine, reserved: Any) -> None:
-        """`reserved` is the memory for staging, from `patcher.reserve`."""
+        """Makes the rank's state. `reserved` is the memory for staging, from `patcher.reserve`."""
         self._engine, self._gather_all = replace(engine, gather=self._gather), engine.gather
         self._reserved, self._is_outvoted = reserved, False
         self._device = torch.get_device_module(reserved.device)
         self._stream = self._device.Stream()
         self._patcher: Patcher | None = None
         self._reader: PatchReader | None = None
-        self._hash: str | None = None  # of the version whose checksums the patcher knows
-        self._refusal = "the rank has not learned where its weights lie"  # if `_hash` is None
+        self._hash: str | None = None  # The patcher knows the checksums of this version.
+        # This says why `_hash` is None.
+        self._refusal = "the rank has not learned where its weights lie"
         self.map: Map | None = None
 
     def learn(
@@ -100,7 +100,7 @@ class PatchingRank:
             self._refusal = "the rank has no whole version to patch"
 
     def anchor(self, version_hash: str) -> None:
-        """Takes the memory as it is for that version. If it fails, the next `swap` says why."""
+        """Records the memory as holding that version. If this fails, the next `swap` says why."""
         self.forget()
         if self._patcher:
             self._refusal = failure_of(self._patcher.anchor)
@@ -118,7 +118,7 @@ class PatchingRank:
 
     @property
     def is_staging(self) -> bool:
-        """False once the rank has all of the patch, or can't use it."""
+        """Returns False once the rank has all of the patch, or can't use it."""
         return bool(self._reader and self._reader.is_running)
 
     @property
@@ -127,13 +127,13 @@ class PatchingRank:
         return self._reader.failure if self._reader else ""
 
     def has_all_of(self, patch: PatchFile) -> bool:
-        """Says whether it has staged this patch, and could swap it in with no checkpoint."""
+        """Says whether the rank has staged this patch, and could swap it in with no checkpoint."""
         if not (self._patcher and self._has(patch)) or self.is_staging or self.staging_failure:
             return False
         return not failure_of(partial(self._patcher.require, None))
 
     def cancel(self) -> None:
-        """Stops staging, and drops what was staged. It waits only for the round in hand."""
+        """Stops staging, and drops what was staged. It waits only for the current round."""
         if self._reader:
             self._reader.cancel()
         self._reader = None
@@ -162,7 +162,7 @@ class PatchingRank:
             return failure
         renewals = (reload, patcher.check) if reload else ()
         if failure := self._vote(lambda: patcher.write_left_out(checkpoint or {}), *renewals):
-            self.forget()  # What these steps have written can't be put back.
+            self.forget()  # These steps' writes can't be undone.
             return failure
         patcher.accept()
         self._hash = version_hash
@@ -199,8 +199,8 @@ class PatchingRank:
         return own if self._is_outvoted else failure_of(lambda: self._gather(None, own))
 
     def _gather(self, own: Any, failure: str = "") -> list[Any]:
-        """Gathers within a step, or the votes after it. A rank that has failed votes while the
-        others may still gather, so that counts as their vote too."""
+        """Gathers values within a step, or the votes after the step. A rank that has failed votes
+        while the others may still be gathering, so that gather counts as their vote too."""
         failures, given = zip(*self._gather_all((failure, own)), strict=True)
         if first := next(filter(None, failures), ""):
             self._is_outvoted = True

@@ -1,4 +1,4 @@
-"""Stages a worker's patch file on a thread of its own, while the worker is still writing it."""
+"""This module stages a worker's patch file on a thread, while the worker is still writing it."""
 
 import mmap
 import threading
@@ -10,12 +10,12 @@ from weightrelay.integrations.patching.links import NeedsFullLoad, failure_of
 from weightrelay.integrations.patching.patcher import Patcher
 from weightrelay.worker.engine import PatchFile
 
-_THREADS = 4  # See journal/patch-maps.md for what one of them keeps up with.
+_THREADS = 4  # journal/patch-maps.md gives the throughput of one thread.
 _LONGEST_WAIT_S = 0.05  # The wait for more of the patch doubles up to this while nothing comes.
 
 
 class PatchReader:
-    """No other thread may call the patcher until `finish` or `cancel` has returned."""
+    """This class runs the thread. No other may call the patcher until `finish` or `cancel` ends."""
 
     def __init__(
         self, patch: PatchFile, patcher: Patcher, stream: AbstractContextManager[object]

@@ -1,7 +1,8 @@
-"""Translates a patch into a rank's own cells, and keeps it in reserved memory until the pause.
+"""This module translates a patch into a rank's cells, and keeps it in the reserve until the pause.
 
 Staging neither reads nor writes the weights, so the engine goes on serving. It also adds each
-change to the checksums of the loaded version, which gives the checksums that the next must have.
+change to the checksums of the loaded version, which gives the checksums that the next version must
+have.
 """
 
 from collections.abc import Callable, Mapping
@@ -25,7 +26,8 @@ _SHARES_PER_ROUND = 16
 
 
 class Staging:
-    """One patch, which the worker may still be writing. If a call raises, the patch is void."""
+    """This class stages one patch, which may still be growing. If a call raises, the patch is
+    void."""
 
     def __init__(
         self, patch: Patch, plan: Plan, ties: Mapping[str, str], device: Device, sums: Column
@@ -34,7 +36,8 @@ class Staging:
         self.sums = sums.copy()
         self._stager = cells.Stager(patch.memory, plan.entries, self.sums)
         self._is_seen = np.zeros(plan.layout.chunk_count, bool)
-        self._starts = np.zeros(plan.layout.chunk_count, np.int64)  # of the seen chunks' records
+        # These are the starts of the seen chunks' records.
+        self._starts = np.zeros(plan.layout.chunk_count, np.int64)
         self._blocks = [np.zeros(0, cells.BLOCK)]
         self.used_bytes = 0
         self.is_whole = False
@@ -100,7 +103,8 @@ class Staging:
         self._blocks.append(blocks[blocks["count"] > 0])
 
     def _check_ties(self) -> None:
-        """Tensors that are left out can be compared only in the checkpoint."""
+        """Checks that tied tensors change alike. `Patcher.require` checks those that are left
+        out."""
         layout, left_out = self._plan.layout, self.left_out()
         for name, first in self._ties.items():
             pairs = zip(layout.chunks_of(name), layout.chunks_of(first), strict=True)

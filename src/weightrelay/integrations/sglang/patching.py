@@ -1,8 +1,9 @@
-"""Runs in SGLang's schedulers, and shows each rank's model to `integrations.patching`.
+"""This module runs in SGLang's schedulers, and connects each model to `integrations.patching`.
 
-A patch, or a step of the trial, comes as an order in the `manifest` of an ordinary update. So it
-has that update's lock, its label and its flush of the cache. The ranks know a version by its label,
-which nobody can give twice, so weights that another caller has loaded are never a patch's base.
+A patch, or a step of the trial, comes as an order in the `manifest` of an ordinary weight update.
+So it has that update's lock, its label and its flush of the cache. The ranks know a version by its
+label, which nobody can give twice, so weights that another caller has loaded are never a patch's
+base.
 
 A layer that computes its memory from the weights, and doesn't only move them, is reloaded alone
 with every patch. `weightrelay.engines.patches` decides what the ranks are asked to do.
@@ -32,12 +33,12 @@ from weightrelay.weights.header import LENGTH_BYTES, decode_header, header_size_
 from weightrelay.weights.layout import Layout
 
 _LISTING = Listing(packages=PACKAGES)
-_MOST_RELOADED_SHARE = 0.5  # of the weights. With more, a patch would save too little.
+_MOST_RELOADED_SHARE = 0.5  # If more of the weights need reloading, a patch would save too little.
 _NO_TRIAL = "the rank has had no trial"
 
 
 def of_all_ranks(own: Any) -> list[Any]:
-    """Returns what each rank of this replica has given."""
+    """Gathers one value from each rank of this replica."""
     from sglang.srt.runtime_context import get_parallel
 
     group = get_parallel().tp_group.cpu_group
@@ -47,7 +48,7 @@ def of_all_ranks(own: Any) -> list[Any]:
 
 
 class _Checkpoint(Mapping[str, Any]):
-    """The tensors that the loader gets. Most patches need none, so the file is opened late."""
+    """This gives the loader its tensors. Most patches need none, so the file is opened lazily."""
 
     def __init__(self, folder: str, skipped: Collection[str]) -> None:
         self._path, self._skipped = Path(folder, "model.safetensors"), frozenset(skipped)
@@ -87,7 +88,8 @@ class _Checkpoint(Mapping[str, Any]):
 
 
 class Patching:
-    """One rank's state. All ranks of a replica get the same orders, and call it together."""
+    """This is one rank's state. All ranks of a replica get the same orders, and call it
+    together."""
 
     def __init__(self, model: Any, dtype: Any, room_bytes: float) -> None:
         self._model, self._dtype = model, dtype
@@ -96,17 +98,18 @@ class Patching:
         engine = Engine(self._storages, self._load, of_all_ranks)
         self._rank = PatchingRank(engine, reserve(size_bytes, self._device))
         self._obstacle = "" if size_bytes else TURNED_OFF
-        # These are about the layout of the last full load that came with an order.
+        # These fields describe the layout of the last full load that came with an order.
         self._layout_name = ""
-        self._layout: Layout | None = None  # once its trial has begun
+        self._layout: Layout | None = None  # This is set once the layout's trial has begun.
         self._verdict: str | None = None
         self._own_verdict = _NO_TRIAL  # One of several replicas may fail a step by itself.
         self._reloaded_layers: set[Any] = set()
-        self._reloaded_tensors: list[str] = []  # which feed those layers
-        self._derived: dict[str, int] = {}  # those layers' checksums after the trial's full load
+        self._reloaded_tensors: list[str] = []  # These tensors feed those layers.
+        # These are those layers' checksums after the trial's full load.
+        self._derived: dict[str, int] = {}
 
     def answer(self, question: Question) -> Answer:
-        """It only starts a thread, so requests go on."""
+        """Starts any staging on a thread, so that requests go on, and reports the rank's state."""
         suffices = False
         if question.offer and self._layout:
             self._rank.stage(patch := question.offer.file(self._layout))
@@ -137,7 +140,7 @@ class Patching:
         return refusal
 
     def forget(self) -> None:
-        """Call it before any full load."""
+        """Drops the patch's base. Call it before any full load."""
         self._rank.forget()
 
     def note_full_load(self, order: Order, label: str) -> None:
@@ -178,8 +181,8 @@ class Patching:
         )
 
     def _choose_reloaded(self, learned: Map, checkpoint: _Checkpoint) -> None:
-        """The loader gets again each tensor that has a place in a derived layer, and each that has
-        no place at all. It ignores those of the latter that it has no use for."""
+        """Chooses the tensors to reload with each patch: those that have a place in a derived
+        layer, and those that have no place at all. The loader ignores any that it doesn't use."""
 
         def layer(storage: str) -> Any:
             return self._model.get_submodule(layer_of(self._model, storage))
@@ -211,7 +214,7 @@ class Patching:
             DefaultModelLoader.load_weights_and_postprocess(self._model, given, self._device)
 
     def _reload(self, tensors: Mapping[str, Any]) -> None:
-        """Loads likewise, but unpacks and repacks only the derived layers."""
+        """Loads as `_load` does, but unpacks and repacks only the derived layers."""
         from sglang.srt.model_loader.loader import DefaultModelLoader
         from sglang.srt.model_loader.utils import set_default_torch_dtype
 
@@ -226,7 +229,7 @@ class Patching:
 
 
 class _Some:
-    """Stands for a model that has only these layers, and none of their submodules."""
+    """This stands for a model that has only these layers, and none of their submodules."""
 
     def __init__(self, layers: Collection[Any]) -> None:
         self._layers = layers
@@ -247,7 +250,7 @@ def _vote(step: Callable[..., None], *given: Any) -> str:
 
 
 def _reserve(initialize: Callable[[Any], None], runner: Any) -> None:
-    """SGLang sizes its cache later, by the memory that is then left."""
+    """Reserves memory for staging, before SGLang sizes its cache by the memory that is left."""
     from sglang.srt.runtime_context import get_schedule
     from sglang.srt.utils import get_available_gpu_memory
 
@@ -259,7 +262,7 @@ def _reserve(initialize: Callable[[Any], None], runner: Any) -> None:
 
 
 def _answer(check: Callable[..., Any], runner: Any, action: str, **named: Any) -> Any:
-    """A question comes as a request for checksums, which reaches every rank between two steps."""
+    """Answers a question, sent as a request for checksums so that it reaches every rank."""
     if action != ASKING:
         return check(runner, action=action, **named)
     question = msgspec.json.decode(named["skip_tensor_list"][0], type=Question)

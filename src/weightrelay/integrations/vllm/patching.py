@@ -1,4 +1,4 @@
-"""Runs in each of vLLM's ranks, and shows its model to `integrations.patching`.
+"""This module runs in each of vLLM's ranks, and connects its model to `integrations.patching`.
 
 A layer that computes its memory from the weights, and doesn't only move them, is reloaded alone
 with every patch. `weightrelay.engines.patches` decides what the ranks are asked to do.
@@ -40,9 +40,9 @@ from weightrelay.integrations.weight_memory import address_of, layer_of, storage
 from weightrelay.weights.difference import some_of
 from weightrelay.weights.layout import Layout
 
-_LEARNING_S = 300.0  # half of the default `load_timeout_s`
-_MOST_RELOADED_SHARE = 0.5  # of the weights. With more, a patch would save too little.
-_ONEDNN_HANDLE = "handler_tensor"  # the attribute in which vLLM keeps a packed matrix's address
+_LEARNING_S = 300.0  # This is half of the default `load_timeout_s`.
+_MOST_RELOADED_SHARE = 0.5  # If more of the weights need reloading, a patch would save too little.
+_ONEDNN_HANDLE = "handler_tensor"  # vLLM keeps a packed matrix's address in this attribute.
 
 
 def reserve_after_each_model() -> None:
@@ -57,7 +57,8 @@ def reserve_after_each_model() -> None:
             return
         try:
             worker.weightrelay_patching = Patching.of(worker)
-        except (AttributeError, RuntimeError) as error:  # in another release, or without memory
+        except (AttributeError, RuntimeError) as error:
+            # This happens in another vLLM release, or with no memory left.
             why = f"no memory could be reserved for patches: {error}"
             worker.weightrelay_patching = Patching.none(why[:300])
 
@@ -65,7 +66,8 @@ def reserve_after_each_model() -> None:
 
 
 class Patching:
-    """A method that takes an order must be called on all ranks together."""
+    """This is one rank's state. A method that takes an order must be called on all ranks
+    together."""
 
     def __init__(self, worker: Any, reserved: Any, obstacle: str = "") -> None:
         self._worker, self._obstacle = worker, obstacle
@@ -73,17 +75,18 @@ class Patching:
             partial(_storages_of, worker), self._load_for_learning, of_ranks_with_this_buffer
         )
         self._rank = None if obstacle else PatchingRank(engine, reserved)
-        # These are about the layout of the last full load that came with an order.
+        # These fields describe the layout of the last full load that came with an order.
         self._layout_name = ""
-        self._layout: Layout | None = None  # once its trial has begun
+        self._layout: Layout | None = None  # This is set once the layout's trial has begun.
         self._verdict: str | None = None
-        self._own_verdict = "the rank has had no trial"  # One engine answers for several.
+        # A rank keeps its own verdict, since one engine answers for several.
+        self._own_verdict = "the rank has had no trial"
         self._reloaded_layers: set[Any] = set()
-        self._reloaded_tensors: list[str] = []  # which feed those layers
+        self._reloaded_tensors: list[str] = []  # These tensors feed those layers.
         self._does_any_rank_reload = False
-        self._twins: dict[str, str] = {}  # as `Share.twins` gave them for the trial
+        self._twins: dict[str, str] = {}  # `Share.twins` gave these for the trial.
         self._being_learned: _Version | None = None
-        self._patched_addresses: list[object] | None = None  # once the scrub has asked
+        self._patched_addresses: list[object] | None = None  # This is set once the scrub has asked.
 
     @classmethod
     def none(cls, obstacle: str) -> Self:
@@ -109,7 +112,7 @@ class Patching:
         return cls(worker, reserve(size_bytes, worker.device))
 
     def verdict(self, layout_name: str) -> str | None:
-        """Returns "" if it takes patches of that layout, or why not, or None before a trial."""
+        """Returns "" if the rank takes this layout's patches, or why not, or None if untried."""
         return self._obstacle or (self._verdict if layout_name == self._layout_name else None)
 
     def stage(self, offer: Offer) -> bool:
@@ -119,7 +122,7 @@ class Patching:
         return self._rank.is_staging
 
     def suffices(self, offer: Offer) -> bool:
-        """Says whether it has staged the patch, and needs nothing from the buffer to take it."""
+        """Says whether the rank has staged the patch, and needs nothing from the buffer."""
         if not (self._rank and self._layout) or self._does_any_rank_reload:
             return False
         return self._rank.has_all_of(offer.file(self._layout))
@@ -155,7 +158,7 @@ class Patching:
         return refusal
 
     def forget(self) -> None:
-        """Call it before any other load."""
+        """Drops the patch's base. Call it before any other kind of load."""
         self._patched_addresses = None
         if self._rank:
             self._rank.forget()
@@ -271,14 +274,14 @@ class Patching:
 
 
 class _Version(Mapping[str, Any]):
-    """The version's tensors, during one order. Each lookup shows progress."""
+    """This maps names to the version's tensors during one order. Each lookup reports progress."""
 
     def __init__(self, tensors: dict[str, Any], path: str, reloader: Reloader) -> None:
         self._tensors, self.reloader = tensors, reloader
         self.progress, self.began_s = Progress(Path(path).parent), time.monotonic()
 
     def is_mostly(self, names: Iterable[str]) -> bool:
-        """Says whether these tensors are too much of it for patches to pay."""
+        """Says whether these tensors are too much of the model for patches to be worthwhile."""
         size_bytes = sum(it.nbytes for it in self._tensors.values())
         return bool(
             sum(self._tensors[it].nbytes for it in names) > _MOST_RELOADED_SHARE * size_bytes
@@ -296,7 +299,7 @@ class _Version(Mapping[str, Any]):
 
 
 class _WithTwins(Mapping[str, Any]):
-    """Has some of these tensors again, under the names that they have on other hosts."""
+    """This mapping repeats some tensors under the names that they have on other hosts."""
 
     def __init__(self, tensors: Mapping[str, Any], twins: Mapping[str, str]) -> None:
         self._tensors, self._names = tensors, {name: name for name in tensors}
@@ -322,7 +325,8 @@ def _can_be_probed(tensor: Any) -> bool:
 
 def _storages_of(worker: Any) -> dict[str, Any]:
     """Lists the model's memory, without the caches and the slots for adapters."""
-    caches = tree_leaves(getattr(worker.model_runner, "kv_caches", []))  # once vLLM has made them
+    # These exist only once vLLM has made them.
+    caches = tree_leaves(getattr(worker.model_runner, "kv_caches", []))
     cached = {address_of(it) for it in caches if torch.is_tensor(it)}
     with without_lora(model := worker.get_model()):
         storages = storages_of(LISTING.tensors_of(model))

@@ -1,11 +1,11 @@
-"""Asks the engine about each new version while it still serves the old one.
+"""This module asks the engine about each new version while the engine still serves the old one.
 
 A load destroys what the engine holds, and every worker gets the same version. So a version that
-can't load would stop every engine at once. One that the engine refuses is skipped instead. The
-engine serves on, and admission refuses its rollouts as usual once it is too far behind.
+can't load would stop every engine at once. A version that the engine refuses is skipped instead.
+The engine goes on serving, and admission refuses its rollouts as usual once it is too far behind.
 
-A version that needs a new server is skipped in the same way until it is this worker's turn.
-Meanwhile readers get the engine's version too, for as long as it is in a buffer.
+A version that needs a server restart is skipped in the same way until it is this worker's turn.
+Meanwhile readers get the engine's version too, for as long as that is in a buffer.
 """
 
 import math
@@ -37,13 +37,14 @@ class Preflight:
     ) -> None:
         self._patching, self._replica, self._can_pin = patching, replica, can_pin
         self._engine, self._buffers, self._timeout_s = engine, buffers, timeout_s
-        self._serving: Pin | None = None  # the engine's own, from `begin` to `end`
+        self._serving: Pin | None = None  # This is the engine's own pin, from `begin` to `end`.
         self._checking: Pin | None = None
         self._checked_version, self._checked_at_s = 0, math.inf
-        # The newest version that passed. It stays pinned, since the next one may not pass.
+        # This is the newest version that passed. It stays pinned, since the next may not pass.
         self.approved: Pin | None = None
-        self.refusal: str | None = None  # why the newest version is skipped
-        # While it waits for its turn: the first version that needed a restart, and when that came.
+        self.refusal: str | None = None  # This says why the newest version is skipped.
+        # While the worker waits its turn, this is the first version that needed a restart, and when
+        # that version came.
         self._waiting: tuple[int, float] | None = None
 
     @property
@@ -52,7 +53,7 @@ class Preflight:
 
     @property
     def skipped_at_s(self) -> float:
-        """When the buffers' version was refused. It is infinite if that version was not."""
+        """Returns when the buffers' version was refused, or infinity if it was not."""
         is_skipped = self.refusal and self._checked_version == self._buffers.version
         return self._checked_at_s if is_skipped else math.inf
 
@@ -68,13 +69,13 @@ class Preflight:
             self.approved, self._checked_version = None, self._serving.version
 
     def begin(self, serving: Pin) -> None:
-        """The engine has loaded this version."""
+        """Records that the engine has loaded this version."""
         self._serving, self._checked_version = serving, serving.version
         self._waiting = None
         self._buffers.fall_back_on(serving)
 
     def end(self) -> Pin:
-        """The version to load next. Call it when no check is pending."""
+        """Returns the version to load next. Call it when no check is pending."""
         pin, self.approved, self._serving = self.approved, None, None
         if pin and not pin.unsound:
             return pin  # Any refusal is of a newer version, and still stands.
@@ -92,7 +93,7 @@ class Preflight:
             if self._waiting and await self._has_turn(*self._waiting) and self._serving:
                 self._checked_version = self._serving.version
         assert self._serving is not None
-        if buffers.damaged and self.approved:  # The repair may need its buffer.
+        if buffers.damaged and self.approved:  # The repair may need the approved buffer.
             self.approved.release()
             self.approved, self._checked_version = None, self._serving.version
             return
@@ -114,7 +115,7 @@ class Preflight:
             return
         if pin.unsound or not pin.buffer.look_for_files():
             self._buffers.notice_deletion()
-            return  # It is checked again once it has been repaired.
+            return  # The version is checked again once it has been repaired.
         self._checked_version, self._checked_at_s = pin.version, now_s()
         # An engine that goes on mapping its buffer would leave no room to build a better version.
         if (why is None and not must_wait) or self._engine.maps_buffer:
@@ -143,7 +144,7 @@ class Preflight:
         return now_s() - since_s > self._timeout_s or await self._replica.may_restart(version)
 
     async def _ask(self, pin: Pin) -> str | None:
-        """Why the version won't load, if the engine can tell on any host."""
+        """Returns why the version won't load, if the engine can tell on any host."""
         own = await self._patching.objection(pin, self._timeout_s)
         return own or await objection_of_others(self._replica, pin)
 

@@ -1,8 +1,9 @@
-"""Keeps track of the requests that run in one engine, and drains them before a load.
+"""This module tracks the requests that run in one engine, and drains them before a load.
 
-A swap closes the engine's door, lets running requests drain, and cuts the rest. So a turn's tag is
-that of its load. Only a turn that goes on across versions is neither drained nor cut, but paused.
-The closed door lets in those, and any request that should end before the drain does.
+A swap *closes* the engine to new requests, lets running requests drain, and cuts the rest short. So
+each request is tagged with the load that it began on. Only a request that goes on across versions
+is neither drained nor cut, but paused. A closed engine still admits such requests, and any request
+that should end before the drain does.
 """
 
 import asyncio
@@ -19,15 +20,16 @@ from weightrelay.worker.serving.admission import Admission
 from weightrelay.worker.serving.deadlines import Deadlines
 from weightrelay.worker.serving.turns import Demand, Pace, Turn
 
-_LET_GO_S = 2.0  # after a cut's own limit, for the requests to let go of the engine
+_LET_GO_S = 2.0  # After a cut's own limit, requests get this much longer to release the engine.
 
 
 @dataclass
 class _Drain:
-    ends_at_s: float = -math.inf  # at the latest
+    ends_at_s: float = -math.inf  # The drain ends by this time.
     can_pause: bool = False  # The next version is one that a request can go on with.
-    admits: bool = False  # It still waits for requests that began before it, or are overdue.
-    shorts_end_at_s: float = -math.inf  # when those that it has let in should have ended
+    admits: bool = False  # The drain still waits for requests that began before it, or are overdue.
+    # The short requests that it has admitted should end by this time.
+    shorts_end_at_s: float = -math.inf
 
 
 class Traffic:
@@ -38,16 +40,17 @@ class Traffic:
         self._admission, self._deadlines, self._changes = admission, deadlines, changes
         self.turns: set[Turn] = set()
         self.pace = Pace()
-        self.closed_at_s: float | None = -math.inf  # None while the door is open
-        # Why the engine may hold anything else than a whole verified version.
+        self.closed_at_s: float | None = -math.inf  # This is None while the engine is open.
+        # This says why the engine may hold anything other than a whole verified version.
         self.failure: str | None = "starting: the engine is loading its first version"
         self.is_suspect = False  # A request has failed since the engine was last asked.
-        self.answered_at_s = 0.0  # by the event loop's clock, of any request
-        self._awaited: set[Turn] = set()  # by the drain
-        self._drain = _Drain()  # the latest
+        # This is when any request was last answered, by the event loop's clock.
+        self.answered_at_s = 0.0
+        self._awaited: set[Turn] = set()  # The drain is waiting for these.
+        self._drain = _Drain()  # This is the latest drain.
         self._pause_limit: asyncio.TimerHandle | None = None
 
-    # What requests do.
+    # Requests call these methods.
 
     def fits_in_drain(self, demand: Demand) -> bool:
         drain = self._drain
@@ -56,10 +59,10 @@ class Traffic:
         )
 
     async def take_turn(self, load: Load, arrived_at_s: float, demand: Demand) -> Turn | None:
-        """Takes a turn on that load, unless it is cut before it has been found fresh.
+        """Takes a turn on that load, or returns None if it is cut before it is found fresh.
 
-        The turn comes before that proof, which may take a round trip. With swaps back to back, the
-        door would have closed again by then.
+        The turn is taken before the freshness check, which may take a round trip. With swaps back
+        to back, the engine would have closed again by then.
         """
         self.turns.add(turn := Turn(load, self))
         goes_on = demand.across_versions and self._drain.can_pause
@@ -73,7 +76,7 @@ class Traffic:
         if turn.is_cut:
             self.end_turn(turn)
             return None
-        # Not sooner, or the load might be gone before the engine had the request.
+        # Set this only now, or the load might be gone before the engine had the request.
         turn.across_versions = demand.across_versions
         if turn.across_versions and self._drain.can_pause:
             self._stop_awaiting(turn)
@@ -99,15 +102,16 @@ class Traffic:
             if not self._awaited:
                 self._changes.announce()
 
-    # What the loader does.
+    # The loader calls these methods.
 
     @property
     def can_go_on(self) -> bool:
-        """Whether the last drain has left requests that are to go on with the next load."""
+        """Returns whether the last drain has left requests that are to go on with the next load."""
         return bool(self.turns) and self._drain.can_pause
 
     def open(self, load: Load) -> None:
-        """Opens the door, and lets paused requests go on. Call it only once that load counts."""
+        """Opens the engine, and resumes paused requests. Call it only once the load is
+        confirmed."""
         self.failure = self.closed_at_s = None
         if self._pause_limit:
             self._pause_limit.cancel()
@@ -115,7 +119,7 @@ class Traffic:
             turn.resume(load)
 
     def reopen(self) -> None:
-        """Opens the door again after a drain that no load follows."""
+        """Opens the engine again after a drain that no load follows."""
         self.closed_at_s = None
         self._changes.announce()
 
@@ -125,11 +129,11 @@ class Traffic:
         self._changes.announce()
 
     async def drain(self, limit_s: float, can_pause: bool) -> None:
-        """Closes the door, and returns once only requests that can be paused are left."""
+        """Closes the engine, and returns once only requests that can be paused are left."""
         self.closed_at_s = self.closed_at_s or now_s()
         self._drain = drain = _Drain(now_s() + limit_s, can_pause)
-        # Short requests come in only while a long one runs, so that they can't prolong the drain.
-        # One that outlasts its estimate counts as long from then on, and gets the whole drain.
+        # Short requests are admitted only while a long one runs, so they can't prolong the drain. A
+        # request that outlasts its estimate counts as long from then on, and gets the whole drain.
         while self.turns_to_end() and not self.failure and now_s() < drain.ends_at_s:
             drain.admits = True
             try:
