@@ -36,7 +36,10 @@ Miles pushes buckets, and a publisher pulls. `begin_sync` is given an iterator, 
 Miles logs a rollout's exception and draws again, for ever if the fault is the job's. So our refusals become its `NonRetryableError`.
 The only hook that gets both sides' logprobs is its importance sampling, and that is not told the samples' versions. So by default only the first microbatch after a start is compared.
 
-We ran it once from source, at 9c14f88a. Two FSDP2 ranks published 12 versions of a tiny Qwen2, and two new ranks went back to step 9 and published 8 more. The worker had the transformers engine.
+Miles always asks for `no_stop_trim`, which only SGLang knows, and we first dropped it. Its rewards then read a reply without the stop string, such as `</answer>`, and without the end token.
+Asking the worker to keep them would make a cut rollout resume slowly, so the layer now decodes the token ids with Miles' own tokenizer.
+
+We ran it once from source, before that change, at 9c14f88a. Two FSDP2 ranks published 12 versions of a tiny Qwen2, and two new ranks went back to step 9 and published 8 more. The worker had the transformers engine.
 After each update the served bits equalled the trainer's, and every sample had that step and that version's number. A last run with logits scaled by 1.5 raised `LogprobMismatch`.
 
 - **Miles' own code:** its argument parser, `WeightUpdater`, the FSDP iterator, `InferenceController`, the data source, the rollout function and `policy_loss_function`.

@@ -122,6 +122,25 @@ def test_miles_gets_each_token_s_step(layers: SimpleNamespace) -> None:
     assert told["output_token_logprobs"] == [(-1, 1), (-2, 2), (-3, 3)]
 
 
+@pytest.mark.parametrize(
+    ("spelled", "params", "text"),
+    [
+        ("4</a>\n", {"stop": ["never", "</a>"]}, "4</a>"),
+        ("4</a>", {"stop": "</a>"}, "4</a>"),
+        ("4$", {"stop": None, "skip_special_tokens": False}, "4$"),
+        ("4$", {"skip_special_tokens": True}, "4"),
+    ],
+)
+def test_miles_gets_the_text_with_what_ended_it(
+    layers: SimpleNamespace, spelled: str, params: dict[str, Any], text: str
+) -> None:
+    def decode(ids: list[int], skip_special_tokens: bool) -> str:
+        return bytes(ids).decode().replace("$", "" if skip_special_tokens else "$")
+
+    rollout = Rollout([Segment(7, "", "4", list(spelled.encode()), [])], [0], "stop")
+    assert layers.miles._untrimmed_text(rollout, Mock(decode=decode), params) == text
+
+
 def test_miles_hook_compares_one_microbatch_and_only_its_unmasked_tokens(
     layers: SimpleNamespace, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -172,7 +172,9 @@ async def _take_turn(input: Any) -> Any:
     if payload is None:
         sample.status = status
     elif rollout := await first_of(_roll_out(args, payload), _abort_of(input.state)):
-        await endpoint.update_sample_from_response(args, sample, payload, _reply_of(rollout))
+        text = _untrimmed_text(rollout, input.state.tokenizer, payload["sampling_params"])
+        reply = _reply_of(rollout) | {"text": text}
+        await endpoint.update_sample_from_response(args, sample, payload, reply)
         sample.metadata.setdefault("weights_spans", []).append(spans_of(rollout))
     else:
         sample.status = type(sample).Status.ABORTED
@@ -194,8 +196,18 @@ async def _abort_of(state: Any) -> None:
         await asyncio.sleep(_LOOK_FOR_ABORT_S)
 
 
+def _untrimmed_text(rollout: Rollout, tokenizer: Any, params: dict[str, Any]) -> str:
+    """Return the text with the stop string or the end token that ended it, as Miles asks of SGLang
+    with `no_stop_trim`. Workers leave those out, and a reward may look for them."""
+    skips = params.get("skip_special_tokens", True)
+    text: str = tokenizer.decode(rollout.token_ids, skip_special_tokens=skips)
+    stops = [it] if isinstance(it := params.get("stop") or [], str) else it
+    ends = (text.index(stop) + len(stop) for stop in stops if stop and stop in text)
+    return text if rollout.finish_reason == "length" else text[: min(ends, default=len(text))]
+
+
 def _reply_of(rollout: Rollout) -> dict[str, Any]:
-    """Return the rollout in the form of SGLang's reply to `/generate`."""
+    """Return the rollout in the form of SGLang's reply to `/generate`, without its text."""
     if len(rollout.logprobs) != len(rollout.token_ids):
         raise BadConfig("Miles needs each token's logprob: give the workers an engine with those")
     spans = [it | {"version": str(it["step"])} for it in spans_of(rollout)]
@@ -208,7 +220,7 @@ def _reply_of(rollout: Rollout) -> dict[str, Any]:
     }
     if rollout.routed_experts is not None:
         told["routed_experts"] = base64.b64encode(rollout.routed_experts.astype("<i4")).decode()
-    return {"text": rollout.text, "meta_info": told}
+    return {"meta_info": told}
 
 
 def check_logprobs(args: Any, **given: Any) -> Any:
