@@ -26,3 +26,7 @@ So the 0.2 s comes from those runs, and they are no test of it. The rate of codi
 The rows with three stores take the link's rate from plain TCP on those machines, since they never carried the nominal 10 Gbit/s. With the nominal rate the prediction is 2.7 s.
 The formula knows nothing of machines that are slow for a while, as in the two older misses, so it is usually too hopeful. The terabyte had 24,612 pieces where the formula counts 7,450, and its nodes shared one machine's cores.
 `plan` prints that result as a warning for any model over 142 GB.
+
+## Disks
+
+The first formula gave every disk five times the model. At 140 GB and 50% changed, two keyframes and their deltas need 1,001 GB, so its 710 GB would have filled. A disk is now at least three keyframes with their deltas, which changes nothing for usual ones.

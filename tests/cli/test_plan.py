@@ -59,6 +59,13 @@ def test_machines_follow_from_the_model_and_the_fleet() -> None:
     assert split["worker"]["shared_memory_bytes"] == 50e9
 
 
+def test_the_disks_have_room_for_dense_deltas() -> None:
+    made = planned("--size 140GB --changed 50%")
+    disks = [it["disk_bytes"] for it in made["machines"] if it["disk_bytes"]]
+    assert min(disks) > 2 * (made["keyframe_bytes"] + 20 * made["delta_bytes"])
+    assert any("disk_limit_bytes" in it for it in made["warnings"])
+
+
 def test_it_warns_of_a_fleet_that_cannot_keep_up() -> None:
     assert planned("--size 140GB")["warnings"] == []
     warnings = " ".join(planned("--size 140GB --changed 30% --link 1Gbit --step 20")["warnings"])

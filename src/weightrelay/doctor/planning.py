@@ -17,6 +17,7 @@ _PROMISED_S = 30.0
 _PIECE_BYTES = 128 << 20  # of the weights, in a usual delta's piece
 _FED_BY_RELAYS = 3  # workers. The others get each piece from peers.
 _LARGEST_TRIED_REGION = 300
+_CHAINS_ON_DISK = 3  # keyframes, each with its deltas
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -79,8 +80,11 @@ def plan(case: Case) -> Plan:
         min(rates.JOINING_GB_PER_S, by_cores) * _GB, case.nic_bits_per_s / 8
     )
     crossing_s = rates.KEYFRAME_OVER_LINK * 8 * keyframe_bytes / case.link_bits_per_s
+    # Dense deltas need more than the usual room: see "When disks fill" in docs/operations.md.
+    chain_bytes = keyframe_bytes + Settings().keyframe_every * delta_bytes
+    disk_bytes = max(MODELS_ON_DISK * case.size_bytes, _CHAINS_ON_DISK * chain_bytes)
     return Plan(
-        _machines(case),
+        _machines(case, disk_bytes),
         delta_bytes,
         keyframe_bytes,
         stages,
@@ -88,7 +92,7 @@ def plan(case: Case) -> Plan:
         time_to_fleet_s=time_s,
         first_version_s=max(crossing_s, joining_s),
         joining_s=joining_s,
-        warnings=list(_warnings(case, time_s, slowest)),
+        warnings=list(_warnings(case, time_s, slowest, disk_bytes)),
     )
 
 
@@ -125,8 +129,8 @@ def _stages(case: Case, delta_bytes: int) -> list[Stage]:
     ]
 
 
-def _machines(case: Case) -> list[Machines]:
-    disk_bytes, is_single = MODELS_ON_DISK * case.size_bytes, not case.has_two_buffers
+def _machines(case: Case, disk_bytes: int) -> list[Machines]:
+    is_single = not case.has_two_buffers
     part_bytes = case.size_bytes // case.hosts_per_replica
     return [
         Machines(
@@ -147,7 +151,7 @@ def _machines(case: Case) -> list[Machines]:
     ]
 
 
-def _warnings(case: Case, time_s: float, slowest: Stage) -> Iterator[str]:
+def _warnings(case: Case, time_s: float, slowest: Stage, disk_bytes: int) -> Iterator[str]:
     settings = Settings()
     if slowest.time_s > case.step_s:
         yield f"A step is shorter than its {slowest.name}, so the fleet can't keep up."
@@ -155,7 +159,7 @@ def _warnings(case: Case, time_s: float, slowest: Stage) -> Iterator[str]:
         yield f"That misses the {_PROMISED_S:g} s that workers are promised."
     if case.step_s < settings.min_publish_interval_s:
         yield f"Commits are {settings.min_publish_interval_s:g} s apart, unless you lower lease_s."
-    if MODELS_ON_DISK * case.size_bytes > settings.disk_limit_bytes:
+    if disk_bytes > settings.disk_limit_bytes:
         yield "Raise disk_limit_bytes to the size of these disks."
     if case.size_bytes > rates.LARGEST_CHECKED_GB * _GB:
         yield f"Expect longer at this size: {rates.BEYOND_CHECKED}."
