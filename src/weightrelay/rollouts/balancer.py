@@ -10,6 +10,7 @@ from weightrelay.protocol.reports import Condition, Row
 LOST_S = 15.0  # A host that is preempted or frozen closes no connection.
 _UNHEARD_S = LOST_S / 3  # after which the worker itself is asked
 _REST_S = 2.0  # after a failure, which the worker's relay may not know of yet
+_ROUTER_DOUBT_S = 30.0  # A router's refusal may be that of only one of its workers.
 
 
 class Balancer:
@@ -55,16 +56,27 @@ class Balancer:
         if is_misconfigured:
             self._misconfigured_s[worker] = now_s if now_s - last_s > LOST_S else first_s, now_s
 
+    def note_accepted(self, worker: str) -> None:
+        self._misconfigured_s.pop(worker, None)
+
     def is_lost(self, worker: str, now_s: float) -> bool:
         answered_at_s = self._answered_at_s.get(worker, -math.inf)
         return now_s - max(self._heard_at_s[worker], answered_at_s) > LOST_S
 
     def all_are_misconfigured(self, now_s: float) -> bool:
-        """Each must have said so again after its rest, by when new keys would have been loaded."""
-        spans = [self._misconfigured_s.get(it, (now_s, now_s)) for it in self.present(now_s)]
-        return bool(spans) and all(
-            last_s - first_s >= _REST_S and now_s - last_s < LOST_S for first_s, last_s in spans
-        )
+        """Each must have said so again after its rest, by when new keys would have been loaded.
+        A router of several workers must have refused for longer, and be running no other request."""
+
+        def is_misconfigured(worker: str) -> bool:
+            first_s, last_s = self._misconfigured_s.get(worker, (now_s, now_s))
+            if self._behind.get(worker, 1) > 1:
+                is_sure = last_s - first_s >= _ROUTER_DOUBT_S and self.running[worker] <= 1
+            else:
+                is_sure = last_s - first_s >= _REST_S
+            return is_sure and now_s - last_s < LOST_S
+
+        present = self.present(now_s)
+        return bool(present) and all(map(is_misconfigured, present))
 
     def choose(self, now_s: float) -> str | None:
         """The least busy. Other ranks are choosing too, so ties are broken at random."""

@@ -192,6 +192,7 @@ class _Batch:
                     route, body, progress if can_go_on else None
                 )
                 made = await first_of(reply, self._loss_of(worker))
+                balancer.note_accepted(worker)
                 if not route.endswith("/decode"):
                     requests.count_tokens_in(made)
                 return _made_by(worker, made)
