@@ -13,7 +13,7 @@ import msgspec
 
 # A worker of an earlier release refuses a field of such a name, and so never answers the envelope.
 FIELD = "weights_request"
-HEARTBEAT_S = 3.0  # between the blank lines in the progress of such a request
+HEARTBEAT_S = 3.0  # between the blank lines that come ahead of such a request's reply
 
 _PROMPT_START = 4096
 
@@ -46,6 +46,6 @@ def wrap(route: str, body: dict[str, Any], wants_progress: bool) -> dict[str, An
     return {
         "model": body.get("model"),
         "prompt": prompt[:_PROMPT_START],  # A router may pick the worker that has it in its cache.
-        "stream": wants_progress,  # Otherwise a router holds the tokens back until the end.
+        "stream": True,  # Otherwise a router holds the heartbeats and tokens back until the end.
         FIELD: msgspec.to_builtins(Wrapped(route, json.dumps(body), wants_progress)),
     }

@@ -23,8 +23,7 @@ from weightrelay.runtime.limits import raise_open_files_limit
 from weightrelay.runtime.threads import DaemonThread
 
 _RECHECK_S = 1.0
-_SILENCE_S = LOST_S  # of a worker behind a router, which sends heartbeats with its progress
-_DECODING_S = 120.0  # A decoding has none, and may wait for a swap.
+_SILENCE_S = LOST_S  # of a worker behind a router, which sends heartbeats ahead of each reply
 _LINES = msgspec.json.Decoder(Line)
 
 
@@ -160,9 +159,9 @@ class RouterGateway(Gateway):
     """The workers behind a router. Each request travels in an envelope: see `client.envelope`."""
 
     async def post(self, route: str, body: Any, progress: Progress | None = None) -> object:
-        limit_s = _SILENCE_S if progress else _DECODING_S if route.endswith("/decode") else None
-        self._timeout = aiohttp.ClientTimeout(connect=LOST_S, sock_read=limit_s)
-        return await super().post("/completions", wrap(route, body, bool(progress)), progress)
+        self._timeout = aiohttp.ClientTimeout(connect=LOST_S, sock_read=_SILENCE_S)
+        wrapped = wrap(route, body, wants_progress=bool(progress))
+        return await super().post("/completions", wrapped, progress or Progress())
 
     async def count_workers(self) -> int:
         """Returns how many workers the router would use. One that has no list counts as one."""

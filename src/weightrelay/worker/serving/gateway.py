@@ -51,7 +51,7 @@ from weightrelay.worker.serving.asked import (
 )
 from weightrelay.worker.serving.dispatcher import Dispatcher
 from weightrelay.worker.serving.engine_metrics import merged
-from weightrelay.worker.serving.heartbeats import with_heartbeats
+from weightrelay.worker.serving.heartbeats import BEATING, with_heartbeats
 from weightrelay.worker.serving.replies import Passed, Progressing, Reply, Stream, Whole, tag_of
 from weightrelay.worker.serving.resuming import without_resumed
 from weightrelay.worker.serving.routers import (
@@ -209,7 +209,7 @@ class Gateway:
         choice_count = count_choices(route, body, asked)
         body["model"] = self._settings.model
         is_one_whole = choice_count == 1 and not (asked.stream or decoding)
-        wants_progress = accepts_progress(http, is_one_whole)
+        wants_progress = accepts_progress(http, is_one_whole, bool(asked.stream))
 
         demand = Demand(max_tokens=0) if decoding else self._demand(route, body, asked)
         with await self._admit(http, asked, demand) as turn:
@@ -385,7 +385,7 @@ async def _end(
 def _reply_to(
     http: web.Request, turn: Turn, request: Request, asked: Asked, choice_count: int
 ) -> Whole | Progressing | Stream:
-    if request.wants_progress:
+    if request.wants_progress or BEATING in http:
         return Progressing(http, turn.load, request)
     if not request.is_streamed:
         return Whole(http, turn.load, request)

@@ -1,4 +1,4 @@
-"""Blank lines in the progress of a wrapped request, which tell its client that the worker lives.
+"""Blank lines ahead of a wrapped request's reply, which tell its client that the worker lives.
 
 Behind a router, a client can't ask after the worker that has its rollout. A frozen one would hold
 that rollout until the router's timeout. See journal/routers.md.
@@ -16,7 +16,7 @@ from weightrelay.client.progress import LINES, End
 from weightrelay.errors import WeightRelayError
 from weightrelay.net.refusals import STATUS_OF, openai_error
 
-# Present if the request is wrapped and wants progress. Its reply must be written to this response.
+# Present if the request is wrapped. Its reply must be written to this response.
 BEATING = web.RequestKey("beating", web.StreamResponse)
 
 _HEADERS = {"Content-Type": LINES, "X-Accel-Buffering": "no"}  # nginx would hold the lines back.

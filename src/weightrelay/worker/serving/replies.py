@@ -83,7 +83,7 @@ class _Events:
 
 
 class Progressing(_Events):
-    """A whole reply whose tokens go ahead of it: see `client.progress`."""
+    """A whole reply whose tokens or heartbeats go ahead of it: see `client.progress`."""
 
     def __init__(self, http: web.Request, load: Load, request: Request) -> None:
         super().__init__(http, load, request.across_versions)

@@ -27,6 +27,7 @@ _ADDED_FIELDS = ({"return_hidden_states"}, {"priority", "top_k", "min_p"})
 _SPELLED_OUT = {"no_stop_trim": False, "return_hidden_states": False} | dict.fromkeys(
     ("separate_reasoning", "stream_reasoning", "include_reasoning"), True
 )
+_WANTS_PROGRESS = web.RequestKey("wants_progress", bool)  # as a wrapped request's envelope says
 _WRAPPED_ROUTES = {
     f"/{route}{suffix}": (route, suffix)
     for route in get_args(Route)
@@ -46,16 +47,18 @@ def unwrap(http: web.Request, route: Route, suffix: str, sent: bytes) -> tuple[R
         return route, suffix, sent
     if inner.route not in _WRAPPED_ROUTES:
         raise Rejected(f"the route in {FIELD} must be one of {', '.join(_WRAPPED_ROUTES)}")
-    if inner.wants_progress:
-        ask_for_heartbeats(http)
+    ask_for_heartbeats(http)
+    http[_WANTS_PROGRESS] = inner.wants_progress
     return *_WRAPPED_ROUTES[inner.route], inner.body.encode()
 
 
-def accepts_progress(http: web.Request, is_one_whole: bool) -> bool:
+def accepts_progress(http: web.Request, is_one_whole: bool, is_streamed: bool = False) -> bool:
     """Returns whether the tokens go ahead of the reply, which must be whole and of one choice."""
-    if BEATING in http and not is_one_whole:
+    if BEATING in http and is_streamed:
+        raise Rejected(f"the request in {FIELD} can't be a stream: send that one unwrapped")
+    if http.get(_WANTS_PROGRESS) and not is_one_whole:
         raise Rejected("progress is for a whole reply of one choice: ask once for each")
-    return is_one_whole and (BEATING in http or http.headers.get("Accept") == LINES)
+    return is_one_whole and http.get(_WANTS_PROGRESS, http.headers.get("Accept") == LINES)
 
 
 def with_fields_in_name(asked: Asked, served_name: str) -> Asked:
