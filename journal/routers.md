@@ -80,3 +80,14 @@ In one more run, a worker with vLLM 0.32 behind the tunnel answered chats, strea
 - The transformers engine refused every chat of OpenAI's client, since the routers add `no_stop_trim` and other fields. The gateway now drops them where they have their default values.
 - With NAT and no `tunnel`, `status` said that all was well while the worker got no rollouts. A worker now reports that it is not on the list, which is a risk.
 - The page didn't say that the tunnel's user has no `.ssh` folder yet.
+
+## What an independent test found
+
+It recomputed every token, tag and bound of the stand-in's rollouts through both routers, with and without NAT, while workers, tunnels and the router were killed, frozen or cut off. None was wrong. Four things stopped or delayed rollouts:
+
+| What happened | Cause | Now |
+|---|---|---|
+| A batch with top logprobs still waited a minute after one worker froze. One without took 19 s. | Only requests with progress had heartbeats, so the others waited for the router's 1,800 s, and a decoding for 120 s. | Every wrapped request has heartbeats, and one limit on silence. |
+| One worker of three had another API key, and the batch raised `BadConfig`. | `Workers` took the router for one worker that had refused twice. | A router of several workers must refuse for 30 s, with no reply and nothing else running. A key that is really wrong is reported that much later. |
+| 1,024 rollouts at once never finished. | The router had a login shell's 1,024 open files, and its clients' connections held them all. | The manual's command raises the limit. |
+| vllm-router used ten silent workers of 300 for 101 s, and sglang-router for 12 s. | vllm-router checks its workers one at a time, and waits 5 s for each. | It is a known issue. Workers could check each other, but those that can't reach each other would then remove live ones. |
