@@ -65,7 +65,7 @@ class Balancer:
 
     def all_are_misconfigured(self, now_s: float) -> bool:
         """Each must have said so again after its rest, by when new keys would have been loaded.
-        A router of several workers must have refused for longer, and be running no other request."""
+        A router of several workers must have refused for longer, with no other request running."""
 
         def is_misconfigured(worker: str) -> bool:
             first_s, last_s = self._misconfigured_s.get(worker, (now_s, now_s))
