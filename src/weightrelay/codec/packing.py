@@ -1,7 +1,9 @@
 """Zstandard for layouts, headers and tables, such that a few bytes can't expand into very many."""
 
+import contextlib
 import struct
 import threading
+from collections.abc import Sequence
 
 import numpy as np
 import zstandard
@@ -59,11 +61,27 @@ def pack_numbers(numbers: ArrayLike) -> bytes:
     return _contexts.compressor.compress(planes[:_NUMBER_BYTES].tobytes())
 
 
-def unpack_numbers(packed: bytes | memoryview, most: int, what: str) -> NDArray[np.int64]:
+def decompress_tables(tables: Sequence[memoryview], most: int) -> list[bytes]:
+    """Decompresses several tables for `unpack_numbers`, and gives up the GIL only once.
+
+    If any of them is amiss, it returns nothing for each, and `unpack_numbers` finds the fault.
+    """
+    with contextlib.suppress(zstandard.ZstdError, ValueError):
+        fit = all(0 < zstandard.frame_content_size(it) <= _NUMBER_BYTES * most for it in tables)
+        if fit and "multi_decompress_to_buffer" in zstandard.backend_features:
+            plains = _contexts.decompressor.multi_decompress_to_buffer(list(tables))
+            return [plains[number].tobytes() for number in range(len(tables))]
+    return [b""] * len(tables)
+
+
+def unpack_numbers(
+    packed: bytes | memoryview, most: int, what: str, plain: bytes = b""
+) -> NDArray[np.int64]:
+    """`plain` is what `decompress_tables` has returned for this table, if it was called."""
     try:
         if not 0 <= zstandard.frame_content_size(packed) <= _NUMBER_BYTES * most:
             raise Corrupt(f"{what} is too large")
-        plain = _contexts.decompressor.decompress(packed)
+        plain = plain or _contexts.decompressor.decompress(packed)
         planes = np.frombuffer(plain, np.uint8).reshape(_NUMBER_BYTES, -1)
     except (zstandard.ZstdError, ValueError) as error:
         raise Corrupt(f"{what} is malformed ({error})") from None

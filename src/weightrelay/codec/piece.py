@@ -163,19 +163,29 @@ def decode_piece(data: bytes | memoryview) -> Piece:
 
 
 def decode_pieces(pack: Sequence[memoryview]) -> list[Piece]:
-    """Decodes each like `decode_piece`. Small pieces are hashed in one call, since a thread must
-    wait for the GIL after each."""
+    """Decodes each like `decode_piece`. Small pieces are hashed in one call, and their tables
+    are decompressed in another, since a thread must wait for the GIL after each call."""
     bodies = [data[: -envelope.TRAILER_BYTES] for data in pack]
     if len(pack) < 2 or max(map(len, bodies)) > CHUNK_BYTES:
         return [*map(decode_piece, pack)]
-    return [
-        _piece_in(envelope.unseal(data, "a piece", body_hash.tobytes()))
+    sealed = [
+        envelope.unseal(data, "a piece", body_hash.tobytes())
         for data, body_hash in zip(pack, hash_rows(Places.whole(bodies)), strict=True)
     ]
+    tables = packing.decompress_tables([*map(_table_in, bodies)], MAX_SPAN_CHUNKS)
+    return [*map(_piece_in, sealed, tables)]
 
 
-def _piece_in(sealed: envelope.Opened) -> Piece:
-    name, span, slices, sizes, hashes_at, payload_at = _read_framing(sealed.body)
+def _table_in(body: memoryview) -> memoryview:
+    """Returns a piece's compressed table of sizes, or nothing if it has none."""
+    start = _HEADER.size + _SLICES.size * (body[:4] == _SLICE_MAGIC) + _TABLES.size
+    if len(body) < start or body[:4] not in (MAGIC, _SLICE_MAGIC):
+        return body[:0]
+    return body[start : start + _TABLES.unpack_from(body, start - _TABLES.size)[0]]
+
+
+def _piece_in(sealed: envelope.Opened, table: bytes = b"") -> Piece:
+    name, span, slices, sizes, hashes_at, payload_at = _read_framing(sealed.body, table)
     hashes, payload = sealed.body[hashes_at:payload_at], sealed.body[payload_at:]
     if payload_at > len(sealed.body):
         raise Corrupt("a piece has a malformed header")
@@ -208,7 +218,8 @@ class _Framing(NamedTuple):
     payload_at: int
 
 
-def _read_framing(start: memoryview) -> _Framing:
+def _read_framing(start: memoryview, table: bytes = b"") -> _Framing:
+    """`table` is the piece's table of sizes, if that has been decompressed already."""
     rest = start
 
     def take(size_bytes: int) -> memoryview:
@@ -233,7 +244,7 @@ def _read_framing(start: memoryview) -> _Framing:
         sizes, hash_count = np.frombuffer(take(4 * count), "<u4").astype(np.int64), 0
     else:
         table_bytes, hash_count = _TABLES.unpack(take(_TABLES.size))
-        sizes = packing.unpack_numbers(take(table_bytes), count, "a piece's table")
+        sizes = packing.unpack_numbers(take(table_bytes), count, "a piece's table", table)
     if len(sizes) != count or hash_count not in (0, np.count_nonzero(sizes)):
         raise Corrupt("a piece's tables do not match its chunks")
     name, span = PieceName(Attempt(*attempt), index, bool(compacted)), range(first, first + count)
