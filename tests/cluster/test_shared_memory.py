@@ -467,6 +467,28 @@ def test_a_new_layout_takes_no_page_again(tmpfs: Callable[[int], Path], added_by
     asyncio.run(change())
 
 
+@pytest.mark.skipif(not mapping._CAN_POPULATE, reason="needs Linux 5.14")
+@pytest.mark.parametrize("is_over", [False, True])
+def test_a_second_buffer_that_has_its_pages_early_is_not_taken_for_a_filled_one(
+    tmpfs: Callable[[int], Path], monkeypatch: pytest.MonkeyPatch, is_over: bool
+) -> None:
+    monkeypatch.setattr("weightrelay.worker.buffers._PAGE_SHARE_BYTES", 8 << 20)
+    size_bytes = 32 << 20
+    folder = tmpfs(3 * size_bytes)
+    buffers = Buffers(folder, Settings())
+
+    async def join() -> None:
+        await buffers.claim_standby(Layout([Tensor("w", DTYPES["U8"], (size_bytes,))]))
+        await buffers.take_second_pages(lambda: is_over)
+
+    asyncio.run(join())
+    assert buffers.active
+    assert (buffers.active.untaken_bytes < size_bytes / 3) != is_over
+    restarted = Buffers(folder, Settings())
+    assert restarted.take_up_leftovers() and restarted.active
+    assert restarted.older_leftover is None
+
+
 def test_a_layout_shrinks_no_file_that_an_idle_reader_still_maps(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

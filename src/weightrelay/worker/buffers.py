@@ -23,11 +23,11 @@ from functools import partial
 from pathlib import Path
 
 from weightrelay.config import Settings
-from weightrelay.errors import Stale
+from weightrelay.errors import NoSpace, Stale
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.runtime import metrics
 from weightrelay.runtime.tasks import map_bounded
-from weightrelay.runtime.threads import core_count, in_thread
+from weightrelay.runtime.threads import background_pool, core_count, in_thread
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.layout import WEIGHTS_FILE, Layout
 from weightrelay.weights.parts import WHOLE, Part, Selection, select
@@ -324,6 +324,16 @@ class Buffers:
             shares = buffer.contents.share_out(rows, len(buffer.data) // _PAGE_SHARE_BYTES)
             take = partial(in_thread, None, buffer.take_pages)
             await map_bounded(shares, take, width=min(_PAGE_THREADS, core_count(), len(shares)))
+
+    async def take_second_pages(self, is_over: Callable[[], bool]) -> None:
+        """Takes the second buffer's pages while a new worker gathers its weights, or its next
+        version would wait. The last are left, to show a restart that it was never filled."""
+        if (buffer := self.active) and not self.manifest:
+            count, pool = len(buffer.data) // _PAGE_SHARE_BYTES, background_pool(1)
+            for share in buffer.contents.share_out(buffer.contents.all_rows, count)[:-1]:
+                if not is_over():
+                    with contextlib.suppress(NoSpace):  # The version that needs them reports it.
+                        await in_thread(pool, buffer.take_pages, share)
 
     async def _make_second(self, selection: Selection) -> None:
         """Until the first swap, the active buffer only waits to become the standby one."""

@@ -132,9 +132,7 @@ class Bootstrap:
         target = await first_of(self._head(), self._keyframe_before_head())
         standby = await claim_with_chunks(self._buffers, self._passes, target.layout)
         oldest = min((held.version for held in self._built.values()), default=0)
-        kept = [
-            it for it in self._versions.values() if it.version >= max(oldest, self._state.floor)
-        ]
+        kept = [v for v in self._versions.values() if v.version >= max(oldest, self._state.floor)]
         if self._swarm.detour.way is Way.SNAPSHOTS:  # The region has lost the older deltas.
             kept = [target, *(it for it in kept if it.version >= target.version - 1)]
         self._versions = {it.attempt: it for it in kept}
@@ -223,7 +221,9 @@ class Bootstrap:
                 if self._is_outdated:
                     return
 
-        await gather_or_cancel(take(), follow())
+        # A whole training step follows version 1, which leaves time for these pages.
+        pages = self._buffers.take_second_pages(lambda: is_over or self._state.version == 1)
+        await gather_or_cancel(take(), follow(), pages)
 
     async def _watch_pace(self) -> None:
         detour = self._swarm.detour
