@@ -1,4 +1,4 @@
-"""The stand-in engine with its own copy of the weights, which it keeps up to date by patches.
+"""This is the stand-in engine with its own copy of the weights, which it updates by patches.
 
 It uses a worker as vLLM and SGLang do, so one buffer and patches can be tried without a model.
 """
@@ -23,7 +23,7 @@ _POLL_S = 0.01
 @dataclass
 class _Staged:
     file: PatchFile
-    # By each tensor's number. None stands for one that the patch leaves out.
+    # The keys are tensors' numbers. None stands for a tensor that the patch leaves out.
     changes: dict[int, Changes | None] = field(default_factory=dict)
 
     def read_more(self, patch: Patch) -> bool:
@@ -42,7 +42,8 @@ class CopyingStandin(StandinEngine):
     def __init__(self, setup: Setup) -> None:
         super().__init__(setup)
         self._weights = np.empty(0, np.uint8)
-        self._hash: str | None = None  # of the version in `_weights`, if they are whole
+        # This is the hash of `_weights`, if they are a whole version.
+        self._hash: str | None = None
         self._staged: _Staged | None = None
         self.last_load = "none"
 

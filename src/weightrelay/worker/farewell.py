@@ -1,7 +1,7 @@
-"""Whether a worker that is told to stop may be taken for retired.
+"""This module decides whether a worker that is told to stop may be reported as retired.
 
-A restart by SIGTERM looks like a retirement until the next process speaks. One that can't load its
-files never does, so this one has to see that coming.
+A restart by SIGTERM looks like a retirement until the next process reports. A process that can't
+load its configuration or keys never reports, so the stopping process has to check them.
 """
 
 import asyncio
@@ -18,7 +18,8 @@ _READ_S = 2.0
 
 
 async def has_broken_files(client: Client) -> bool:
-    """Files that have been taken away, or whose mount hangs, are those of a host that is going."""
+    """Returns whether the next process would fail to load its files. Files that have been removed,
+    or whose mount hangs, don't count, since they suggest a host that is being retired."""
     if (source := client.cluster.source) is None:
         return False
 
@@ -32,6 +33,6 @@ async def has_broken_files(client: Client) -> bool:
     except BadConfig as error:
         logger.warning("it can't start again, so it stays listed until it is forgotten: %s", error)
         return True
-    except OSError:  # which a timeout is too
+    except OSError:  # A timeout is an OSError too.
         pass
     return False

@@ -1,9 +1,9 @@
-"""A process that is forked inside a pin has the pin's tensors, and may outlive its block.
+"""This module protects a process that is forked inside a pin, and may outlive the pin's block.
 
 The child inherits a mapping of the pin's own file, for which the worker reserves the buffer (see
-`loans`). It copies its writable tensors at the fork, when it has no other thread that could write.
-Once the pin has ended, a thread copies the read-only ones that the child still has, and gives that
-mapping up. See journal/bugs/x-a-child-kept-a-deleted-buffer.md.
+`loans`). The child copies its writable tensors at the fork, when it has no other thread that could
+write. Once the pin has ended, a thread copies the read-only tensors that the child still has, and
+releases that mapping. See journal/bugs/x-a-child-kept-a-deleted-buffer.md.
 """
 
 import contextlib
@@ -21,17 +21,18 @@ from weightrelay.worker.mapping import MappedFile
 from weightrelay.worker.views import Views
 
 _LOOK_S = 0.1
-_LOOK_FOR_ROOM_S = 10.0  # Each look collects garbage.
+_LOOK_FOR_ROOM_S = 10.0  # This is long because each retry runs the garbage collector.
 
 
 @dataclass(eq=False)
 class OpenPin:
-    path: Callable[[], Path]  # of the pin's own file
+    path: Callable[[], Path]  # This returns the path of the pin's own file.
     has_ended: Callable[[], bool]
     revoke: Callable[[], None]
     writable: Callable[[], list[Views]]
-    copy_tensors: Callable[[], None]  # Raises NoSpace while the child still needs the buffer.
-    reservation: MappedFile | None = None  # in a child, and in its parent during the fork
+    copy_tensors: Callable[[], None]  # This raises NoSpace while the child still needs the buffer.
+    # This is set in a child, and in its parent during the fork.
+    reservation: MappedFile | None = None
     has_forked: bool = False
 
     def __post_init__(self) -> None:
@@ -64,13 +65,13 @@ class OpenPin:
 
 @contextlib.contextmanager
 def _turn_to_copy() -> Iterator[None]:
-    """Makes siblings take turns, or all would count on the same free memory."""
+    """Makes sibling processes take turns, or all would count on the same free memory."""
     with Path(__file__).open("rb") as turn:
         fcntl.flock(turn, fcntl.LOCK_EX)
         try:
             yield
         finally:
-            fcntl.flock(turn, fcntl.LOCK_UN)  # A child of its own may share the descriptor.
+            fcntl.flock(turn, fcntl.LOCK_UN)  # A child of this process may share the descriptor.
 
 
 _pins: set[OpenPin] = set()

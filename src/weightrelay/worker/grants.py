@@ -1,12 +1,13 @@
-"""What a worker and a reader on its host say to each other.
+"""This module defines the messages between a worker and a *reader*, another process on its host.
 
-A pin is a connection to the worker's socket, so a reader that dies lets go of it. The worker sends
-three lines: its greeting, the grant or its refusal, and then `sound` if the reader hangs up in
+A pin is a connection to the worker's socket, so a reader that dies releases its pin. The worker
+sends three lines: its greeting, the grant or a refusal, and then `sound` if the reader hangs up in
 time, or `revoked`. A reader that needs one exact version uses a second socket, and begins with a
-line that names it. One that wants a folder (see `loans`) sends its grant's token to a third.
-A program that serves its own copy of the weights reports to a fourth (see `loader`).
+line that names the version. A reader that wants a folder (see `loans`) sends its grant's token to a
+third socket. A program that serves its own copy of the weights reports to a fourth (see `loader`).
 
-It is apart from the reader's side, whose array types would double the time a worker takes to start.
+This module is separate from the reader's side, whose array types would double a worker's start
+time.
 """
 
 import contextlib
@@ -28,11 +29,11 @@ REVOKED = b"revoked\n"
 
 
 class Greeting(msgspec.Struct, frozen=True):
-    """Says which release and which cluster a worker is of. A reader finds the socket by names
-    alone, and two clusters on one host may have been given the same ones."""
+    """This names a worker's release and cluster. A reader finds the socket by names alone, and two
+    clusters on one host may have been given the same names."""
 
     protocol: int | None = None
-    # A reader that knows of no greeting takes it for the grant, and shows this refusal.
+    # An older reader takes the greeting for the grant, and shows this refusal.
     refusal: str | None = None
     cluster: str = ""
     cluster_id: str | None = None
@@ -55,7 +56,7 @@ class Greeting(msgspec.Struct, frozen=True):
 
 class Exactly(msgspec.Struct, frozen=True):
     version: Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
-    hash: str | None  # With it, the pin may be a later stage of a rollout that is running.
+    hash: str | None  # With a hash, the pin may be a later stage of a running rollout.
 
 
 class Grant(msgspec.Struct, frozen=True):
@@ -64,10 +65,11 @@ class Grant(msgspec.Struct, frozen=True):
     file: Annotated[str, msgspec.Meta(pattern=r"^([0-9a-f]+\.safetensors)?\Z")] = ""
     refusal: str | None = None
     labels: dict[str, str] = {}
-    header_hash: bytes = b""  # of that file's header, which a reader parses only once
-    file_names: tuple[str, ...] = ()  # of the small files
+    header_hash: bytes = b""  # This is of that file's header, which a reader parses only once.
+    file_names: tuple[str, ...] = ()  # These name the small files.
     token: str = ""
-    tensor_count: int = 0  # of the whole version, of which a replica's host has only some
+    # This counts the whole version's, of which a replica's host has only some.
+    tensor_count: int = 0
 
 
 class Loan(msgspec.Struct, frozen=True):
@@ -76,23 +78,23 @@ class Loan(msgspec.Struct, frozen=True):
 
 
 class Serving(msgspec.Struct, frozen=True):
-    """A `Loader` sends this again and again on one connection. Version 0 means none."""
+    """A `Loader` sends this repeatedly on one connection. Version 0 means none."""
 
     version: Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)] = 0
     hash: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{0,64}\Z")] = ""
-    epoch: str = ""  # the worker's, from just before that version was pinned
-    asks_to_serve: bool = False  # a new rollout
+    epoch: str = ""  # This was the worker's epoch just before that version was pinned.
+    asks_to_serve: bool = False  # This asks whether a new rollout may be served.
     is_leaving: bool = False
 
 
 class Advice(msgspec.Struct, frozen=True):
-    newest: int  # the version that the worker has
+    newest: int  # The worker has this version.
     epoch: str  # A copy from any other epoch may be damaged, and must be loaded again.
-    refusal: str | None = None  # why the program must refuse that rollout
+    refusal: str | None = None  # This says why the program must refuse that rollout.
 
 
 def read_line(link: socket.socket) -> bytes:
-    """Leaves the next line in the socket, where `revoked` looks for it."""
+    """Reads one line, and leaves the next in the socket, where `revoked` looks for it."""
     line = b""
     while not line.endswith(b"\n") and (peeked := link.recv(8192, socket.MSG_PEEK)):
         line += link.recv(peeked.find(b"\n") + 1 or len(peeked))
@@ -101,7 +103,7 @@ def read_line(link: socket.socket) -> bytes:
 
 @contextlib.contextmanager
 def socket_path(folder: Path, name: str = SOCKET) -> Iterator[str]:
-    """A short name for the socket in `folder`, since a socket's may have only 107 bytes."""
+    """Yields a short path to the socket in `folder`, since a socket's may have only 107 bytes."""
     fd = os.open(folder, os.O_PATH)
     try:
         yield f"/proc/self/fd/{fd}/{name}"

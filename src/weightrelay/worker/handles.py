@@ -1,9 +1,9 @@
-"""The mappings and descriptors that a program has itself made of a pin's files, and keeps.
+"""This module protects the mappings and descriptors that a program itself makes of a pin's files.
 
 `from_pretrained` leaves a model on such a mapping, and the worker will write that file again. So as
-the pin ends each is moved to a copy, at the same address or under the same number. Where that can't
-be done, the worker sees it and leaves the file alone (see `loans`).
-See journal/bugs/w43-arrays-that-outlive-a-pin.md.
+the pin ends, each is moved to a copy, at the same address or under the same number. Where that
+can't be done, the worker sees the remaining use and leaves the file alone (see `loans`). See
+journal/bugs/w43-arrays-that-outlive-a-pin.md.
 """
 
 import contextlib
@@ -32,7 +32,7 @@ _libc.lseek.argtypes, _libc.lseek.restype = (
 
 class _Mapping(NamedTuple):
     addresses: range
-    access: str  # as in /proc/self/maps, such as "rw-p"
+    access: str  # This is as in /proc/self/maps, such as "rw-p".
     offset_bytes: int
     name: str
 
@@ -48,7 +48,10 @@ class _Mapping(NamedTuple):
 
 
 def let_go_of(folder: Path) -> None:
-    """As far as it can, while the pin still holds. Other threads may read its files meanwhile."""
+    """Moves this process's handles on a pin's files to copies, as far as possible.
+
+    Call it while the pin still holds. Other threads may read the files meanwhile.
+    """
     with contextlib.suppress(MemoryError, OSError):
         if not _Handles(folder):
             return
@@ -61,7 +64,7 @@ def let_go_of(folder: Path) -> None:
 
 
 class _Handles:
-    """Those that this process now has, of the files in one pin's folder."""
+    """These are this process's mappings and descriptors of the files in one pin's folder."""
 
     def __init__(self, folder: Path) -> None:
         inside = f"{folder.resolve()}/"
@@ -72,13 +75,14 @@ class _Handles:
 
     @property
     def size_bytes(self) -> int:
-        """Of their copies."""
+        """Returns the memory that their copies would take."""
         files = {name: os.fstat(fd).st_size for fd, name in self._descriptors.items()}
         apart = (it for it in self._mappings if "w" in it.access or it.name not in files)
         return sum(files.values()) + sum(len(it.addresses) for it in apart)
 
     def move_to_copies(self) -> None:
-        """If it can. Raises OSError or MemoryError."""
+        """Moves the handles to copies, unless a file is being read. Raises OSError or
+        MemoryError."""
         if self._is_being_read():
             return
         with contextlib.ExitStack() as stack:
@@ -103,26 +107,29 @@ class _Handles:
                 self._replace(fd, _DESCRIPTORS / str(copies[name]), os.O_RDONLY)
 
     def disable_idle_files(self) -> None:
-        """Reading them fails from now on. Otherwise one forgotten file might stop the worker."""
+        """Makes reads of idle descriptors fail, or one forgotten file might stop the worker."""
         if not (self._mappings or self._is_being_read()):
             for fd in self._descriptors:
                 self._replace(fd, Path(os.devnull), os.O_PATH)
 
     def _is_being_read(self) -> bool:
-        """Such a file will soon be closed, and is better left alone."""
+        """Returns whether a file is being read. It will soon be closed, and is best left alone."""
         offsets = {fd: _offset(fd) for fd in self._descriptors if not self._is_a_mapping_s(fd)}
         if offsets:
             select.select([], [], [], _IDLE_S)  # Under libfaketime, `time.sleep` raises.
         return any(_offset(fd) != offset for fd, offset in offsets.items())
 
     def _is_a_mapping_s(self, fd: int) -> bool:
-        """Python's `mmap` keeps a descriptor that it never reads."""
+        """Returns whether this is the descriptor that Python's `mmap` keeps and never reads."""
         is_mapped = any(it.name == self._descriptors[fd] for it in self._mappings)
         return is_mapped and _offset(fd) in (0, os.fstat(fd).st_size)
 
     def _replace(self, fd: int, path: Path, mode: int) -> None:
-        """Linux can't move an offset to another file in one step. So the number is unreadable for
-        some microseconds: a read that comes just then fails, where it would get the wrong bytes."""
+        """Points a descriptor at another file, with the same offset.
+
+        Linux can't do that in one step. So the descriptor is made unreadable for some microseconds,
+        and a read just then fails where it would otherwise get the wrong bytes.
+        """
         with contextlib.ExitStack() as stack:
             stack.callback(os.close, new := os.open(path, mode))
             stack.callback(os.close, unreadable := os.open(path, os.O_PATH))
@@ -142,7 +149,7 @@ def _offset(fd: int) -> int:
 
 
 def _copy_pages(mapping: _Mapping) -> None:
-    """The kernel reads them, so that a mapping that has just gone is an error and not a crash."""
+    """Copies a mapping through the kernel, so that a vanished one is an error and not a crash."""
     with (
         Path("/proc/self/mem").open("rb") as memory,
         replacing_pages(mapping.addresses, mapping.protection) as copy,

@@ -1,4 +1,4 @@
-"""Keeps a worker on the list of its region's router for as long as the worker serves.
+"""This module keeps a worker on the list of its region's router for as long as the worker serves.
 
 sglang-router and vllm-router have the same API for that list. Neither can check a worker's
 certificate, which names no address, so they get a port without TLS. See journal/routers.md.
@@ -26,11 +26,11 @@ from weightrelay.runtime.tasks import first_of
 from weightrelay.worker.node import Worker
 from weightrelay.worker.tunnel import LOOPBACK, open_tunnel
 
-_LOOK_EVERY_S = 0.5  # at the worker's own state
-_CHECK_EVERY_S = 5.0  # at the list, which a router loses when it restarts
+_LOOK_EVERY_S = 0.5  # The worker checks its own state this often.
+_CHECK_EVERY_S = 5.0  # It checks the list this often, since a router's restart loses the list.
 _TIMEOUT_S = 10.0
 _LEAVE_S = 2.0
-# Neither router ever drops a dead worker, so the others do. One that lives lists itself again.
+# Neither router ever drops a dead worker, so the other workers do. A live one relists itself.
 _DEAD_S = 60.0
 
 
@@ -38,7 +38,7 @@ _DEAD_S = 60.0
 async def behind_router(
     cluster: Cluster, node: WorkerNode, keys: Keyring, worker: Worker, is_live: bool
 ) -> AsyncIterator["Listing | None"]:
-    """Opens the plain port, if the region has one. A worker of one version gets none."""
+    """Opens the plain port, if the region has one. A worker of one fixed version gets none."""
     region = cluster.region(node.region)
     if not (is_live and (region.router or region.plain_port)):
         yield None
@@ -55,7 +55,8 @@ class Listing:
         self._region = cluster.region(node.region)
         self._entry: _Entry | None = None
         self._is_leaving = False
-        self._failure: tuple[float, str] | None = None  # since when it has failed, and why last
+        # This is when listing began to fail, and the latest reason.
+        self._failure: tuple[float, str] | None = None
         worker.why_unlisted = self._why_unlisted
 
     async def run(self) -> None:
@@ -82,7 +83,7 @@ class Listing:
                 await first_of(self._stay_listed(connector, tunnel.far_address), tunnel.broken())
 
     async def _stay_listed(self, connector: aiohttp.BaseConnector, address: str) -> None:
-        """`address` is where the router reaches this worker."""
+        """Keeps the worker listed under `address`, where the router reaches it."""
         router = str(self._region.router).rstrip("/")
         async with aiohttp.ClientSession(router, connector=connector) as session:
             self._entry = entry = _Entry(session, f"http://{address}")
@@ -109,7 +110,7 @@ class Listing:
             raise
 
     def _why_unlisted(self) -> str | None:
-        """A tunnel or a router that is back within moments is no trouble for `status`."""
+        """Returns why the worker is unlisted, unless the failure has lasted only moments."""
         if self._failure and now_s() - self._failure[0] >= _CHECK_EVERY_S:
             return f"not on the router's list: {self._failure[1]}"
         return None
@@ -133,7 +134,7 @@ async def read_list(session: aiohttp.ClientSession) -> dict[str, ListedWorker]:
 
 
 class _Entry:
-    """One worker's place on a router's list."""
+    """This is one worker's entry on a router's list."""
 
     def __init__(self, session: aiohttp.ClientSession, url: str) -> None:
         self._session, self._url = session, url

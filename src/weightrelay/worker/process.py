@@ -1,4 +1,4 @@
-"""A worker's process. It owns the folders and the sockets, and runs a node of either kind."""
+"""This module runs a worker's process, which owns the folders and the sockets."""
 
 import asyncio
 import contextlib
@@ -38,7 +38,7 @@ async def run_worker(
     version: int | None = None,
     will_restart: Callable[[], bool] = bool,
 ) -> None:
-    """If it `will_restart` when it stops, it leaves its buffers to the next worker."""
+    """Runs a worker. If it `will_restart` when it stops, it leaves its buffers to its successor."""
     shm_dir = cluster.shm_dir(node.name)
     with (
         own_folder(cluster.data_dir(node)),
@@ -57,7 +57,7 @@ async def run_worker(
             if checkpoint:
                 worker.start_from(checkpoint)
             async with serving(cluster, node, client.keys, worker):
-                # Freeing buffers that are of no use takes long, so the server starts first.
+                # Freeing useless buffers takes long, so the server starts first.
                 await worker.take_up_leftovers()
                 readers = serving_readers(shm_dir, worker.admission, lambda: client.cluster)
                 routed = behind_router(cluster, node, client.keys, worker, is_live=not version)
@@ -71,12 +71,12 @@ async def run_worker(
 
 @dataclass
 class _OnHost:
-    """A worker, and the loop that makes again what a cleaner deletes of its shared memory."""
+    """This runs a worker, and a loop that recreates what a cleanup job deletes from its folder."""
 
     worker: Worker
     restore_folder: Callable[[], None]
     restore_socket: Callable[[], Awaitable[None]]
-    listing: Listing | None = None  # at the region's router
+    listing: Listing | None = None  # This is the worker's entry at the region's router.
 
     async def run(self) -> None:
         await gather_or_cancel(
@@ -101,8 +101,11 @@ class _OnHost:
 def _own_shared_memory(
     folder: Path, is_to_stay: Callable[[], bool]
 ) -> Iterator[Callable[[], None]]:
-    """Gives a function that makes the folder again if it has been deleted. The cleaner may still be
-    at work then, so an OSError of that function is only a reason to try again."""
+    """Locks the shared-memory folder, and yields a function that recreates it after a deletion.
+
+    The cleanup job may still be at work then, so an OSError from that function is only a reason to
+    retry.
+    """
     with contextlib.ExitStack() as locks:
 
         def own(locked: contextlib.AbstractContextManager[None]) -> os.stat_result:
@@ -130,7 +133,7 @@ def _own_shared_memory(
         leftovers, is_untouched = list(folder.glob("*.safetensors")), False
         try:
             yield restore
-        except WeightRelayError:  # A busy port or a missing key must not cost the next try these.
+        except WeightRelayError:  # A busy port or a missing key must not lose the leftovers.
             is_untouched = any(map(Path.exists, leftovers))
             raise
         finally:
@@ -139,4 +142,4 @@ def _own_shared_memory(
                     try:
                         empty(folder)
                     finally:
-                        shutil.rmtree(folder, ignore_errors=True)  # with any spares
+                        shutil.rmtree(folder, ignore_errors=True)  # This removes any spares too.

@@ -1,8 +1,8 @@
-"""The built-in engine. It stands in for a model, so that any client can audit a worker.
+"""This module stands in for a model in the built-in engine, so that any client can audit a worker.
 
 Each token depends on the prompt, the tokens before it, and bytes from all over the weights. A
-client that has a version's bits can recompute an answer, and so catch a wrong tag or a mixture.
-docs/rollouts.md specifies it.
+client that has a version's bits can recompute an answer, and so catch a wrong tag or a mixture of
+versions. docs/rollouts.md specifies the function.
 """
 
 import struct
@@ -16,7 +16,7 @@ _DRAWS = struct.Struct(f"<{_WINDOWS}Q")
 
 
 def generate(data: memoryview, prompt: str) -> Iterator[int]:
-    """Endless. `data` is every tensor, end to end, in the layout's order."""
+    """Yields tokens without end. `data` is every tensor, end to end, in the layout's order."""
     size = len(data)
     stride = max(1, -(-size // _WINDOWS))
     last_start = size - _WINDOW_BYTES

@@ -1,4 +1,4 @@
-"""The stand-in as an engine, so that a gateway can be tried, tested and audited without a model."""
+"""This module makes the stand-in an engine, so that a gateway can be tested without a model."""
 
 import asyncio
 import contextlib
@@ -23,7 +23,7 @@ from weightrelay.worker.engine import (
 )
 from weightrelay.worker.standin import generate
 
-_MOST_PROMPT_TOKENS = 1 << 18  # It works on the event loop.
+_MOST_PROMPT_TOKENS = 1 << 18  # The limit is needed because this engine runs on the event loop.
 
 _Id = Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]
 _MaxTokens = Annotated[int, msgspec.Meta(ge=1, le=16_384)]
@@ -40,8 +40,8 @@ class _Options(msgspec.Struct, kw_only=True):
     n: Annotated[int, msgspec.Meta(ge=1, le=128)] | None = None
     return_token_ids: bool = False
     token_interval_s: Annotated[float, msgspec.Meta(ge=0, le=10)] = 0.0
-    # After a load, go on with the new version's own answer to the prompt. Whoever checks the spans
-    # then needs only each version's answer, and not its weights.
+    # With this, a request goes on after a load with the new version's own answer to the prompt.
+    # Whoever checks the spans then needs only each version's answer, and not its weights.
     replay: bool = False
 
 
@@ -59,7 +59,7 @@ class _Question(msgspec.Struct):
 
 
 class StandinEngine:
-    """On a replica of several hosts, a token is the XOR of those that each makes from its part."""
+    """This engine maps the buffer. In a replica, a token is the XOR of each host's own token."""
 
     maps_buffer = True
     takes_adapters = True  # Its tokens depend on every byte.
@@ -169,7 +169,7 @@ class StandinEngine:
         return self._load
 
     async def _pace(self, request: Request, interval_s: float) -> bool:
-        """Waits for the next token's time. False if the request is cut first."""
+        """Waits until the next token is due. Returns False if the request is cut first."""
         if interval_s:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(interval_s):

@@ -1,6 +1,6 @@
-"""Runs OpenSSH's client for a worker that has no inbound port.
+"""This module runs OpenSSH's client for a worker that has no inbound port.
 
-One connection to the router's host forwards two ways: a port there leads to the worker's plain
+One connection to the router's host forwards both ways: a port there leads to the worker's plain
 port, and a socket here leads to the router. See journal/routers.md.
 """
 
@@ -36,7 +36,7 @@ class Tunnel:
     def __init__(self, log: asyncio.StreamReader, router_socket: str) -> None:
         self._log, self._last_words = log, ""
         self.router_socket = router_socket
-        self.far_address = ""  # where the router's host reaches this worker
+        self.far_address = ""  # The router's host reaches this worker at this address.
 
     async def opened(self) -> None:
         while not (allocated := _ALLOCATED.match(await self._read_line())):

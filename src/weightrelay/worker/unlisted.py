@@ -1,4 +1,4 @@
-"""The name and address of a worker that no configuration lists."""
+"""This module works out the name and address of a worker that no configuration lists."""
 
 import hashlib
 import os
@@ -17,7 +17,7 @@ _NAME_LENGTH = 40
 
 
 def default_name() -> str:
-    """The host's, without its domain. One that is too long keeps its start, and stays unique."""
+    """Returns the host's name without its domain. A long name is shortened, and stays unique."""
     name = os.environ.get(NAME_VARIABLE) or socket.gethostname().partition(".")[0]
     if len(name) <= _NAME_LENGTH:
         return name
@@ -34,7 +34,7 @@ def find_worker(
     part: str | None = None,
     tensors: str | None = None,
 ) -> WorkerNode:
-    """As the configuration lists it, if it does, and unless the arguments say otherwise."""
+    """Returns the worker as any configuration lists it, with the arguments as overrides."""
     name = name or default_name()
     listed = next((worker for worker in cluster.workers if worker.name == name), None)
     if listed and not address and region in (None, listed.region):
@@ -57,7 +57,7 @@ def find_worker(
 
 
 def _warn_of_variables(listed: WorkerNode, node: WorkerNode) -> None:
-    """A variable stands for an option, but the operator may not know that it is set."""
+    """Warns if an environment variable overrides the file, since the operator may not know."""
     for field in ("region", "address", "replica", "part", "tensors"):
         variable, value = f"WEIGHTRELAY_{field.upper()}", getattr(node, field)
         if os.environ.get(variable) and value != getattr(listed, field):
@@ -81,7 +81,7 @@ def _place(
 
 
 def _host_and_port(address: str, usual_port: int) -> tuple[str, int]:
-    """Of HOST:PORT, HOST or :PORT. Kubernetes gives an IPv6 host without brackets."""
+    """Parses HOST:PORT, HOST or :PORT. Kubernetes gives an IPv6 host without brackets."""
     has_port = (address.count(":") == 1 or "]:" in address) and address.split(":")[-1].isdigit()
     host, port = split_address(address) if has_port else (address.strip("[]"), usual_port)
     if host in ("0.0.0.0", "::") or not 0 < port < 65536:
@@ -90,7 +90,7 @@ def _host_and_port(address: str, usual_port: int) -> tuple[str, int]:
 
 
 def _host_facing(relays: list[str]) -> str:
-    """As the region knows this machine. A datagram socket connects without sending."""
+    """Returns this host's address towards the relays. A UDP socket connects without sending."""
     for relay in relays:
         try:
             family, *_, place = socket.getaddrinfo(*split_address(relay))[0]
@@ -105,7 +105,7 @@ def _host_facing(relays: list[str]) -> str:
 def fix_at_version(
     cluster: Cluster, node: WorkerNode, version: int, engine_options: dict[str, Any]
 ) -> tuple[WorkerNode, dict[str, Any]]:
-    """A worker for one version, and its engine's options, with nothing that is a live worker's."""
+    """Returns a worker for one version, and its engine's options, apart from any live worker."""
     if node.replica:
         raise BadConfig("--version needs the whole model on one host, and can't be in a replica")
     port = split_address(node.address)[1]
@@ -117,7 +117,7 @@ def fix_at_version(
     options = engine_options
     if engine := cluster.engine:
         options = engine.options | engine.worker_options.get(node.name, {}) | engine_options
-        if engine.servers:  # It has one engine, and the live servers' devices are taken.
+        if engine.servers:  # This worker has one engine, and the live servers' devices are taken.
             options.pop("servers", None)
         live = [it for name in ("", *engine.worker_options) for it in engine.options_of(name)]
         if "url" in options and any(options["url"] == it.get("url") for it in live):

@@ -1,12 +1,12 @@
-"""One pin's tensors, and what becomes of those that a program keeps after it.
+"""This module hands out a pin's tensors, and copies those that a program keeps after the pin.
 
-They view a buffer that the worker will write again, and a view can't be recalled. So each is made
-when it is asked for, and watched by a weak reference. As the pin ends, the pages under those that
-are still alive become the program's own copies, at the same addresses. A program that keeps none
+The tensors view a buffer that the worker will write again, and a view can't be recalled. So each is
+made on demand, and watched by a weak reference. As the pin ends, the pages under the views that are
+still alive become the program's own copies, at the same addresses. A program that keeps no view
 copies nothing. See journal/bugs/w43-arrays-that-outlive-a-pin.md.
 
-That copy would lose a write that came meanwhile, and a forked child can't know when its parent's
-pin ends. So a child's writable tensors are copied before it can write to them: see `Views.detach`.
+That copy would lose a concurrent write, and a forked child can't know when its parent's pin ends.
+So a child's writable tensors are copied before it can write to them: see `Views.detach`.
 """
 
 import contextlib
@@ -26,8 +26,8 @@ from weightrelay.weights.header import Header
 from weightrelay.weights.layout import Tensor
 from weightrelay.worker.mapping import MappedFile
 
-_LARGE_BYTES = 64 << 20  # Copying less is quicker than looking for garbage, and for room.
-_STEP_BYTES = 16 << 20  # Each copy may become a mapping of its own, and a process has 65,530.
+_LARGE_BYTES = 64 << 20  # Copying less is quicker than collecting garbage and checking for room.
+_STEP_BYTES = 16 << 20  # Each copy may become its own mapping, and a process may have only 65,530.
 
 
 class Views(Mapping[str, Any]):
@@ -37,9 +37,10 @@ class Views(Mapping[str, Any]):
         self.file = file
         self._layout, self._start_bytes, self._make = header.layout, len(header.encoded), make
         self._is_closed = False
-        self._detaching: threading.Lock | None = None  # set while each new view is to be a copy
+        # This is set while each new view is to be a copy.
+        self._detaching: threading.Lock | None = None
         self._detached_bytes = 0
-        # Whatever is derived from a view refers to its array here. The id tells twins apart.
+        # Whatever is derived from a view refers to its array here. The id separates equal views.
         self._lent = weakref.WeakValueDictionary[tuple[range, int], Any]()
 
     def __getitem__(self, name: str) -> Any:
@@ -48,7 +49,7 @@ class Views(Mapping[str, Any]):
         place = range(start, start + tensor.size_bytes)
         flat = np.frombuffer(self.file.view[place.start : place.stop], np.uint8)
         self._lent[place, id(flat)] = flat
-        if self._is_closed:  # Only now, since another thread may be closing it.
+        if self._is_closed:  # Check only now, since another thread may be closing the pin.
             raise PinRevoked(f"the pin has ended: ask for {name!r} inside its block")
         if lock := self._detaching:
             with lock:
@@ -100,7 +101,7 @@ class Views(Mapping[str, Any]):
         return bool(self._lent)
 
     def exposed(self) -> list[range]:
-        """The bytes that are still viewed, and would change with the file."""
+        """Returns the bytes that are still viewed, and would change with the file."""
         return self.file.uncopied(self.places())
 
     def places(self) -> list[range]:
@@ -108,13 +109,13 @@ class Views(Mapping[str, Any]):
 
 
 class Copies:
-    """What is left of one mapping that has been released. It shrinks as its views are dropped."""
+    """This is what is left of a released mapping. It shrinks as its views are dropped."""
 
     def __init__(self, views: Sequence[Views]) -> None:
         self._views, self._count = views, -1
 
     def trim(self) -> bool:
-        """Returns whether any is left."""
+        """Frees the copies that nothing views, and returns whether any copy is left."""
         places = [place for it in self._views for place in it.places()]
         if self._views and len(places) != self._count:
             self._views[0].file.free_copies(but=places)
@@ -123,7 +124,7 @@ class Copies:
 
 
 def copy_what_is_kept(views: Sequence[Views]) -> None:
-    """While the pin still holds. Raises NoSpace where a copy might get a process killed."""
+    """Copies the views in use while the pin holds. Raises NoSpace if that risks an OOM kill."""
 
     def size_bytes() -> int:
         return sum(len(run) for it in views for run in it.exposed())
@@ -141,7 +142,7 @@ def copy_what_is_kept(views: Sequence[Views]) -> None:
 
 
 def check_room(size_bytes: Callable[[], int]) -> None:
-    """For a copy of what is not garbage. Raises MemoryError."""
+    """Raises MemoryError unless the copy fits, after collecting garbage if the copy is large."""
     if size_bytes() > _LARGE_BYTES:
         gc.collect()
         if not _has_room_for(size_bytes()):

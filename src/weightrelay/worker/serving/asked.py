@@ -1,4 +1,5 @@
-"""What the gateway reads of a request's body, and the limits that keep that cheap."""
+"""This module parses what the gateway needs of a request's body, within limits that keep it
+cheap."""
 
 import math
 from collections.abc import Callable
@@ -21,15 +22,15 @@ from weightrelay.worker.serving.wanted import OUR_FIELDS, Naming, Wanted, check_
 T = TypeVar("T")
 
 _BODY_BYTES = 32 << 20
-# Parsing stops the event loop, and a few bytes of JSON can make a value that takes a hundred.
-_MOST_VALUES, _VALUE_BYTES = 4 << 20, 40  # enough for 1,024 prompts of 4,096 token ids
-_MOST_OBJECTS, _OBJECT_BYTES = 1 << 19, 100  # lists, objects and strings
-_MOST_DEPTH = 128  # An engine copies and pickles options by recursion, and may die of deeper ones.
+# Parsing blocks the event loop, and a few bytes of JSON can make a value that takes a hundred.
+_MOST_VALUES, _VALUE_BYTES = 4 << 20, 40  # This is enough for 1,024 prompts of 4,096 token ids.
+_MOST_OBJECTS, _OBJECT_BYTES = 1 << 19, 100  # These count lists, objects and strings.
+_MOST_DEPTH = 128  # An engine copies and pickles options by recursion, and deeper ones may kill it.
 _STEPS = bytes.maketrans(b"[{]}", b"\x01\x01\xff\xff")
 _NO_BRACKETS = bytes(set(range(256)) - set(b"[{]}"))
 _MOST_CHOICES = 1024
 _MOST_FIELDS = 512
-_COMPLETION_TOKENS = 16  # OpenAI's default
+_COMPLETION_TOKENS = 16  # This is OpenAI's default.
 
 _Ids = Annotated[list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]], msgspec.Meta(min_length=1)]
 
@@ -39,7 +40,7 @@ class _StreamOptions(msgspec.Struct):
 
 
 class Asked(Naming, frozen=True):
-    """What the gateway itself reads of a request."""
+    """The gateway itself reads these fields of a request."""
 
     model: str | None = None
     stream: bool | None = None
@@ -67,7 +68,7 @@ async def read(http: web.Request, take_room: Callable[[int], None]) -> bytes:
 
 
 def parsing_bytes(sent: bytes) -> int:
-    """About how much more it takes once parsed. Raises Rejected if that would cost too much."""
+    """Estimates the extra memory that parsing takes. Raises Rejected if that is too much."""
     unescaped = sent.replace(b"\\\\", b"").replace(b'\\"', b"")
     objects, values = unescaped.count(b'"') // 2, 0
     if objects <= _MOST_OBJECTS:
@@ -113,7 +114,7 @@ def _convert(body: Json, kind: type[T]) -> T:
 
 
 def take_decoding(route: Route, body: Json) -> Decoding:
-    """Leaves in the body the request that those tokens answer."""
+    """Removes the tokens to decode, and leaves in the body the request that they answer."""
     decoding = _convert(body, Decoding)
     for name in ("prompt_token_ids", "token_ids", "stream", "stream_options"):
         body.pop(name, None)
@@ -123,7 +124,7 @@ def take_decoding(route: Route, body: Json) -> Decoding:
 
 
 def take_resumed(route: Route, body: Json, asked: Asked) -> tuple[int, ...]:
-    """Leaves in the body the request that those tokens begin to answer."""
+    """Removes the tokens to resume from, and leaves in the body the request that they began."""
     ids = _convert(body, _Resuming).token_ids
     others = map(body.get, ("stream", "echo", "use_beam_search"))
     if any(others) or count_choices(route, body, asked) != 1:
@@ -142,14 +143,14 @@ def max_tokens_of(route: Route, body: Json) -> float:
 
 
 def own_max_tokens_of(body: Json) -> float:
-    """An engine's own routes have other names and places for it."""
+    """Returns the token limit on an engine's own route, which has other names and places for it."""
     given = it if isinstance(it := body.get("sampling_params"), dict) else body
     names = ("max_completion_tokens", "max_output_tokens", "max_new_tokens", "max_tokens")
     return _as_limit(next(filter(None, map(given.get, names)), None))
 
 
 def _as_limit(limit: object) -> float:
-    """The engine judges a limit that makes no sense."""
+    """Returns infinity for a limit that makes no sense, and leaves the engine to reject it."""
     return limit if isinstance(limit, int) and 0 <= limit < 1 << 32 else math.inf
 
 
@@ -178,7 +179,7 @@ def count_choices(route: Route, body: Json, asked: Asked) -> int:
 
 
 def count_own_choices(body: Json, asked: Asked) -> int:
-    """An engine's own routes have other places for `n` and for a batch's prompts."""
+    """Counts the choices on an engine's own route, which has other places for `n` and prompts."""
     if isinstance(sampling := body.get("sampling_params"), dict):
         asked = _convert({"n": sampling.get("n")}, Asked)
     chats = body.get("messages")

@@ -1,9 +1,9 @@
-"""Picks the engines' own series from their metrics, for the worker's page."""
+"""This module picks the engines' own series from their metrics, for the worker's page."""
 
 import re
 from collections.abc import Sequence
 
-# Their own series have a colon in their names. The rest would clash with the worker's.
+# The engines' own series have a colon in their names. The rest would clash with the worker's.
 _LINE = re.compile(rb"(?m)^(# \w+ )?(\w+:[\w:]*)(\{?)(.*\n)")
 
 

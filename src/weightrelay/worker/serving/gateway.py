@@ -1,9 +1,10 @@
-"""OpenAI's completions and chat, in front of the engine, with a tag on everything that comes back.
+"""This module serves OpenAI's completions and chat in front of the engine, and tags every reply.
 
-It is no proxy. A request's body is parsed, and handed to the engine under a name that it lists,
-so no path or header of a client's can reach the engine's other routes. The reply is the engine's
-own, also when a swap cuts the request: the engine is then told to abort it. No request is ever run
-twice, since only long draws meet a cut, and a second draw would favour short replies.
+It is not a proxy. A request's body is parsed, and handed to the engine under a route that the
+engine lists, so no client's path or header can reach the engine's other routes. The reply is the
+engine's own, even when a swap cuts the request short, for which the engine is told to abort it. No
+request is ever retried, since only long samples meet a cut, and sampling again would favour short
+replies.
 """
 
 import asyncio
@@ -65,12 +66,13 @@ from weightrelay.worker.serving.turns import LEAST_CUT_S, UNBOUNDED, Demand, Tur
 from weightrelay.worker.serving.wanted import names_a_version
 
 _ALL_BODIES_BYTES = 1 << 30
-_LAST_WRITE_S = 60.0  # for a client to take the end of its reply
-# After a cut, for the engine to give its next answer to any request. It may give them one by one.
+_LAST_WRITE_S = 60.0  # A client gets this long to read the end of its reply.
+# After a cut, the engine may go this long without answering any request. It may answer in turn.
 _SILENCE_S = LEAST_CUT_S
 _METRICS = "/metrics"
 _STATE_S = 2.0  # A scrape of the worker must succeed while its engine hangs.
-_BUSY_SHARE = 0.1  # of a processor. An engine that uses less is not at work on any answer.
+# An engine that uses less than this share of a core is not working on any answer.
+_BUSY_SHARE = 0.1
 
 _Outcome = tuple[Reply, WeightRelayError | None]
 
@@ -79,7 +81,7 @@ class Gateway:
     def __init__(
         self, engines: Sequence[Engine], dispatcher: Dispatcher, settings: EngineSettings
     ) -> None:
-        """The engines are all of one kind, so the first tells what they can do."""
+        """Makes a gateway. The engines are all of one kind, so the first shows what they can do."""
         self._engines, first = engines, engines[0]
         self._other_routes = first.other_routes if isinstance(first, PassingEngine) else {}
         self._can_pause = isinstance(first, PausingEngine)
@@ -193,7 +195,8 @@ class Gateway:
                     f" '{self._settings.model}@min=N', where 0 allows any version"
                 )
             if may_have_lost_fields(http.headers, body):
-                # The head satisfies any minimum that a trainer had published before it asked.
+                # The head satisfies any minimum version that was published before the request was
+                # sent.
                 asked = replace(asked, min_weights_version=await self._dispatcher.read_head())
         return without_added_defaults(body), asked
 
@@ -242,7 +245,7 @@ class Gateway:
 
     @contextlib.contextmanager
     def _room(self) -> Iterator[Callable[[int], None]]:
-        """A place for one request. It takes bytes as they come, whatever it says of its size."""
+        """Reserves a place for a request, and yields a function that counts its actual bytes."""
         taken_bytes = 0
 
         def take(size_bytes: int) -> None:
@@ -274,7 +277,7 @@ class Gateway:
         reply: Reply,
         can_end_early: bool = True,
     ) -> WeightRelayError | None:
-        """Until the engine ends, fails or is given up. A client that hangs up cancels it."""
+        """Forwards answers until the engine ends, fails or times out, or the client hangs up."""
         failure: WeightRelayError | None = None
         if turn.across_versions or isinstance(reply, Progressing):
             answers = turn.tag_spans(answers)
@@ -360,8 +363,8 @@ async def _decode(engine: Engine, request: Request, given: Decoding) -> AsyncGen
 
 
 def _final_if_cut(turn: Turn, failure: WeightRelayError | None) -> WeightRelayError | None:
-    """Marks the failure of a request whose tokens were lost at a swap, so that clients don't retry
-    it. Only long draws meet a cut, so a second draw would favour short replies."""
+    """Marks the failure of a request whose tokens were lost at a swap, so that clients don't retry.
+    Only long samples meet a cut, so sampling again would favour short replies."""
     if isinstance(failure, Unavailable) and turn.is_cut and not turn.is_cut_by_fault:
         return Cut(f"{failure}. Drawing it again would favour short replies")
     return failure
@@ -370,7 +373,7 @@ def _final_if_cut(turn: Turn, failure: WeightRelayError | None) -> WeightRelayEr
 async def _end(
     http: web.Request, reply: Reply, failure: WeightRelayError | None
 ) -> web.StreamResponse:
-    """After the turn, so that a client that is slow to read holds up no swap."""
+    """Ends the reply. This comes after the turn, so that a slow client delays no swap."""
     if failure and not reply.response.prepared:
         raise failure
     try:

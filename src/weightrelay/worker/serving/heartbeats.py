@@ -1,6 +1,6 @@
-"""Blank lines ahead of a wrapped request's reply, which tell its client that the worker lives.
+"""This module sends blank lines ahead of a wrapped request's reply, to show that the worker lives.
 
-Behind a router, a client can't ask after the worker that has its rollout. A frozen one would hold
+Behind a router, a client can't probe the worker that has its rollout. A frozen worker would hold
 that rollout until the router's timeout. See journal/routers.md.
 """
 
@@ -16,7 +16,7 @@ from weightrelay.client.progress import LINES, End
 from weightrelay.errors import WeightRelayError
 from weightrelay.net.refusals import STATUS_OF, openai_error
 
-# Present if the request is wrapped. Its reply must be written to this response.
+# This is set if the request is wrapped. Its reply must be written to this response.
 BEATING = web.RequestKey("beating", web.StreamResponse)
 
 _HEADERS = {"Content-Type": LINES, "X-Accel-Buffering": "no"}  # nginx would hold the lines back.
@@ -29,7 +29,7 @@ def ask_for_heartbeats(http: web.Request) -> None:
 async def with_heartbeats(
     http: web.Request, answering: Awaitable[web.StreamResponse]
 ) -> web.StreamResponse:
-    """Heartbeats begin while the request waits for its turn. A later refusal is a last line."""
+    """Sends heartbeats while `answering` runs. A refusal after the first becomes the last line."""
     if BEATING not in http:
         return await answering
     response = http[BEATING]

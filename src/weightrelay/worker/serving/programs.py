@@ -1,4 +1,4 @@
-"""The worker's side of `Loader`: what the programs on its host say that they serve."""
+"""This module is the worker's side of `Loader`. It tracks what the host's programs serve."""
 
 import asyncio
 import contextlib
@@ -15,13 +15,13 @@ _DOUBT = "may be damaged, since the worker has found rot or has restarted: load 
 
 
 class Programs:
-    """Each program keeps a connection open, so the worker sees one that dies."""
+    """This class tracks the programs. Each keeps a connection open, so the worker sees it die."""
 
     def __init__(self, confirm: Callable[[float, int], Awaitable[None]], buffers: Buffers) -> None:
         self._confirm, self._buffers = confirm, buffers
         self._serving: dict[asyncio.StreamWriter, Serving] = {}
-        self._has_died = False  # The last program that went did so without a word.
-        self.has_had_any = False  # From then on, any reader's pin may be a load.
+        self._has_died = False  # This is true if the last program to leave gave no notice.
+        self.has_had_any = False  # Once this is set, any reader's pin may be a load.
 
     @property
     def oldest(self) -> Serving | None:

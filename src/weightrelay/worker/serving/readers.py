@@ -1,4 +1,4 @@
-"""Pins for other processes on the worker's host: the worker's side. See `grants`."""
+"""This module grants pins to other processes on the worker's host. `grants` has the protocol."""
 
 import asyncio
 import contextlib
@@ -33,7 +33,7 @@ from weightrelay.worker.serving.wanted import Wanted
 
 @dataclass
 class _Granted:
-    """A reader's pin, and the folder that it has been lent."""
+    """This is a reader's pin, and the folder that the reader has been lent."""
 
     pin: Pin
     token: str = field(default_factory=lambda: secrets.token_hex(8))
@@ -58,7 +58,7 @@ class _Granted:
 class _Readers:
     def __init__(self, admission: Admission, cluster: Callable[[], Cluster]) -> None:
         self._admission, self._cluster = admission, cluster
-        self._granted: dict[bytes, _Granted] = {}  # by token
+        self._granted: dict[bytes, _Granted] = {}  # The keys are tokens.
         self.links: set[asyncio.StreamWriter] = set()
 
     async def serve(
@@ -66,7 +66,7 @@ class _Readers:
     ) -> None:
         self.links.add(writer)
         _tell(writer, msgspec.json.encode(Greeting.of(self._cluster())) + b"\n")
-        # Cancelled at shutdown, where the closed socket tells the reader all that it needs.
+        # This is cancelled at shutdown, where the closed socket tells the reader all that it needs.
         with contextlib.closing(writer), contextlib.suppress(asyncio.CancelledError):
             try:
                 if socket == LOADER_SOCKET:
@@ -102,7 +102,7 @@ class _Readers:
                 if not pin.revoked.is_set():
                     granted.end_loan(is_sound=True)
                     _tell(writer, SOUND)
-            if granted.folder:  # It stays, so that a load that is under way ends with PinRevoked.
+            if granted.folder:  # Keep the folder, so that a running load ends with PinRevoked.
                 with contextlib.suppress(OSError):
                     await reader.read(1)
         finally:
@@ -114,9 +114,9 @@ class _Readers:
 async def serving_readers(
     folder: Path, admission: Admission, cluster: Callable[[], Cluster]
 ) -> AsyncIterator[Callable[[], Awaitable[None]]]:
-    """Gives a function that makes a socket again if it has been deleted. That ends no pin.
+    """Serves readers, and yields a function that recreates deleted sockets, which ends no pin.
 
-    `cluster` gives the configuration with its current members.
+    `cluster` returns the configuration with its current members.
     """
     readers = _Readers(admission, cluster)
 
@@ -165,7 +165,7 @@ async def _hold(
         len(pin.manifest.layout.tensors) - len(pin.manifest.layout.files),
     )
     _tell(writer, msgspec.json.encode(grant) + b"\n")
-    # Told from inside the revocation, so the reader can know before the first byte is written.
+    # Send this during the revocation, so the reader can know before the first byte is written.
     pin.on_revoked = lambda: _tell(writer, REVOKED)
     endings = [asyncio.ensure_future(reader.read(1)), asyncio.ensure_future(pin.revoked.wait())]
     try:
@@ -175,6 +175,6 @@ async def _hold(
 
 
 def _tell(writer: asyncio.StreamWriter, line: bytes) -> None:
-    """The reader may have left, and uvloop raises on a write to a closed connection."""
+    """Writes a line unless the reader has left, since uvloop raises on a closed connection."""
     if not writer.is_closing():
         writer.write(line)

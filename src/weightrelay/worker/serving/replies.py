@@ -1,7 +1,7 @@
-"""An engine's answer on its way to the client, whole or as a stream, with the tag added.
+"""This module sends an engine's answer to the client, whole or as a stream, with the tag added.
 
-A reply across versions has tags in its spans alone. One beside them would be taken for that of all
-its tokens, and even a single chunk may have the tokens, or the held-back text, of two versions.
+A reply across versions has tags only in its spans. A top-level tag would be taken to cover all its
+tokens, and even a single chunk may have the tokens, or the held-back text, of two versions.
 """
 
 import asyncio
@@ -19,10 +19,12 @@ from weightrelay.worker.serving.rollouts import tag_headers
 
 _DONE = b"data: [DONE]\n\n"
 _ENVELOPE = ("id", "object", "created", "model")
-_UNREAD_S = 60.0  # No swap cuts a stream that goes on across versions, if its client stops reading.
-# A failure that says one of these casts doubt on the tokens before it. It may have crossed HTTP.
+# This limits a client that stops reading a stream across versions, since no swap cuts that.
+_UNREAD_S = 60.0
+# A failure with one of these texts casts doubt on the earlier tokens. The text is matched because
+# the failure may have crossed HTTP.
 _SIGNS_OF_BAD_WEIGHTS = ("damaged", "logits are not numbers")
-# JSON may hold these as they are, but some clients, such as httpx, would end an event's line there.
+# JSON allows these unescaped, but some clients, such as httpx, would end an event's line there.
 _LINE_BREAKS = {chr(code).encode(): b"\\u%04x" % code for code in (0x85, 0x2028, 0x2029)}
 
 
@@ -37,7 +39,7 @@ class Whole:
         tag, headers = _labels(load, "application/json", request.across_versions)
         self._tag = tag | {"weights_files_hash": load.files_hash}
         self.is_complete = False
-        self.token_count = 0  # of all choices
+        self.token_count = 0  # This covers all choices.
         self.response = web.Response(headers=headers)
 
     async def add(self, reply: Json) -> None:
@@ -46,7 +48,7 @@ class Whole:
         self.token_count = _count_tokens(reply)
 
     def stop_waiting(self) -> None:
-        """Nothing is written before `end`."""
+        """Does nothing, since nothing is written before `end`."""
 
     async def end(self, _: WeightRelayError | None) -> None:
         await self.response.prepare(self._http)
@@ -62,7 +64,7 @@ class _Events:
         self.response = web.StreamResponse(headers=headers)
 
     def stop_waiting(self) -> None:
-        """A write that is interrupted loses nothing: its bytes are with the transport."""
+        """Interrupts a write. That loses nothing, since the transport has its bytes."""
         if self._writing:
             self._writing.reschedule(0)
 
@@ -83,7 +85,7 @@ class _Events:
 
 
 class Progressing(_Events):
-    """A whole reply whose tokens or heartbeats go ahead of it: see `client.progress`."""
+    """This is a whole reply with tokens or heartbeats sent ahead of it: see `client.progress`."""
 
     def __init__(self, http: web.Request, load: Load, request: Request) -> None:
         super().__init__(http, load, request.across_versions)
@@ -125,8 +127,8 @@ class Progressing(_Events):
 
 
 class Stream(_Events):
-    """Server-sent events. The headers wait for the first chunk, so that an error before it has a
-    status of its own."""
+    """This is a stream of server-sent events. The headers wait for the first chunk, so that an
+    earlier error gets its own status."""
 
     def __init__(
         self,
@@ -137,7 +139,8 @@ class Stream(_Events):
         wants_usage: bool,
     ) -> None:
         super().__init__(http, load, request.across_versions)
-        self.token_count = 0  # of all choices. Until the usage comes, a chunk counts for one.
+        # This covers all choices. Until the usage comes, each chunk counts as one token.
+        self.token_count = 0
         self._request, self._wants_usage = request, wants_usage
         self._envelope = request.new_envelope()
         self._open = set(range(choice_count))
@@ -147,7 +150,7 @@ class Stream(_Events):
         return not self._open
 
     async def add(self, answer: Json) -> None:
-        """Waits for a slow client, which holds the engine back, but only until a cut."""
+        """Sends a chunk. A slow client gives the engine backpressure, but only until a cut."""
         self._envelope = {key: answer.get(key) for key in _ENVELOPE} | {
             "object": self._envelope["object"]
         }
@@ -176,14 +179,15 @@ class Stream(_Events):
 
 
 class Passed(_Events):
-    """From one of the engine's own routes, whose first answer shows whether it is a stream."""
+    """This is a reply from an engine's own route, whose first answer shows if it is a stream."""
 
     def __init__(self, http: web.Request, load: Load, call: Call) -> None:
         super().__init__(http, load)
         self._load, self._cut = load, call.cut
         self.is_complete = False
         if call.path.endswith("/render"):
-            self._tag = {}  # It is sent on as a request, which a tag would tie to one version.
+            # This reply is reused as a request, which a tag would tie to one version.
+            self._tag = {}
 
     async def add(self, answer: Json | Event) -> None:
         if isinstance(answer, Event):
@@ -225,7 +229,7 @@ def _no_text(choice: Json) -> Json:
 
 
 def _as_chunk(answer: Json) -> Json:
-    """An engine may answer a chat with one whole reply, which a client that streams can't read."""
+    """Converts a whole chat reply, which an engine may give, to a chunk for a streaming client."""
     if answer.get("object") != "chat.completion":
         return answer
     choices = [dict(choice) for choice in answer["choices"]]
@@ -244,7 +248,7 @@ def _event(message: Json) -> bytes:
 
 
 def _labels(load: Load, content_type: str, has_spans: bool) -> tuple[Json, dict[str, str]]:
-    """The fields to add to a reply or to each of its chunks, and its headers."""
+    """Returns the fields to add to a reply or to each of its chunks, and the reply's headers."""
     headers = {"Content-Type": content_type, "Cache-Control": "no-store"}
     if has_spans:
         return {}, headers

@@ -1,8 +1,8 @@
-"""A request to `/resume`, whose reply goes on from tokens that an earlier one has made.
+"""This module serves `/resume`, whose reply continues from the tokens of an earlier reply.
 
 A completion of those tokens would lose a grammar's state, a penalty's counts and an image. So the
-engine gets the whole request again, and takes the tokens for its own. Its text is then that of all
-of them. But the tag is true only of the new ones, so only their ids and logprobs go out.
+engine gets the whole request again, and treats the tokens as its own output. Its text then covers
+all the tokens. But the tag is true only of the new tokens, so only their ids and logprobs are sent.
 """
 
 import contextlib
@@ -17,7 +17,7 @@ _LOST = "the engine can't go on from these token_ids: start the rollout again"
 async def without_resumed(
     answers: AsyncGenerator[Json, None], resumed: tuple[int, ...]
 ) -> AsyncGenerator[Json, None]:
-    awaited, prompt_ids = resumed, list[int]()  # in its progress
+    awaited, prompt_ids = resumed, list[int]()  # `awaited` has yet to appear in the progress.
     async with contextlib.aclosing(answers):
         async for answer in answers:
             if not (made := answer.get(PROGRESS)):
@@ -43,7 +43,7 @@ def _only_new(choice: Json, resumed: tuple[int, ...]) -> Json:
     if len(ids) <= count and choice["finish_reason"] != UNFINISHED:
         raise Rejected(_LOST)
     new: Json = {"token_ids": ids[count:]}
-    if "response_token_ids" in choice:  # SGLang's own name for them
+    if "response_token_ids" in choice:  # This is SGLang's own name for them.
         new["response_token_ids"] = ids[count:]
     if given := choice.get("logprobs"):
         new["logprobs"] = {name: it and it[count:] for name, it in given.items()}

@@ -1,7 +1,7 @@
-"""The HTTP rollout route.
+"""This module serves the HTTP route for rollouts of the built-in engine.
 
 The first host of a replica admits a rollout, and every host runs it on its own part, under a pin on
-that very version. The reply says what each has read, so a client can check that they agree.
+that very version. The reply says what each host has read, so a client can check that they agree.
 """
 
 import asyncio
@@ -30,19 +30,19 @@ from weightrelay.worker.standin import generate
 T = TypeVar("T")
 
 _MAX_RUNNING = 4096
-_WAIT_S = 30.0  # for a minimum version, as an engine does by default
+_WAIT_S = 30.0  # A rollout waits this long for a minimum version, as an engine does by default.
 
 
 class Rollout(Naming, frozen=True, forbid_unknown_fields=True):
     prompt: str
     max_tokens: Annotated[int, msgspec.Meta(ge=1, le=16_384)] = 16
-    # Paces the tokens as a real model would, to make a rollout long.
+    # This paces the tokens as a real model would, to make a rollout long.
     token_interval_s: Annotated[float, msgspec.Meta(ge=0, le=10)] = 0.0
-    name_tensors: bool = False  # Each host of a replica lists those that it has read.
+    name_tensors: bool = False  # If true, each host of a replica lists the tensors it has read.
 
 
 class Read(msgspec.Struct, frozen=True, array_like=True):
-    """The first host asks another to run a rollout that it has admitted."""
+    """The first host sends this to have another host run a rollout that it has admitted."""
 
     first_host: Host
     version: Natural
@@ -51,7 +51,7 @@ class Read(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Reading(msgspec.Struct, frozen=True, omit_defaults=True):
-    """What one host has made of a rollout."""
+    """This is one host's result for a rollout."""
 
     worker: str
     part: str
@@ -83,7 +83,7 @@ class Rollouts:
         rollout = await _parse(request)
         wanted = wanted_by(request, rollout)
         async with self._take_room():
-            # The first host is never behind another, so the wait may as well be here.
+            # The first host is never behind another host, so the wait may as well be here.
             await self._admission.until_version(wanted, _WAIT_S)
             if self._replica.is_first:
                 reply = await self._run(rollout, wanted)
@@ -162,7 +162,7 @@ async def _parse(request: web.Request) -> Rollout:
 
 
 def step_of(manifest: Manifest) -> int | None:
-    """The trainer's step, unless it gave none, or a label of that name that is no number."""
+    """Returns the trainer's step, or None if the label is missing or is not a number."""
     label = manifest.labels.get("step", "")
     return int(label) if re.fullmatch(r"-?[0-9]{1,18}", label) else None
 
@@ -173,7 +173,7 @@ def tag_headers(version: int, hash: str, step: int | None, run: int) -> dict[str
 
 
 async def _generate(pin: Pin, rollout: Rollout) -> list[int]:
-    """A token is made without yielding the event loop, so a revocation falls between two."""
+    """Makes tokens until the pin is revoked. No token yields the loop, so none is made in part."""
     engine = generate(pin.buffer.data, rollout.prompt)
     tokens: list[int] = []
     while len(tokens) < rollout.max_tokens and not pin.revoked.is_set():

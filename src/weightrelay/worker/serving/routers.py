@@ -1,8 +1,8 @@
-"""What the gateway does so that a router can't silently lose a request's bound on the version.
+"""This module keeps a router from silently losing a request's bound on the version.
 
-A bound in the model's name gets through (see `client.bounds`). One that a router has dropped leaves
-no trace, so the worker can only be careful with requests that have none. `Workers` wraps each
-whole request (see `client.envelope`). See journal/routers.md.
+A bound in the model's name gets through (see `client.bounds`). A bound that a router has dropped
+leaves no trace, so the worker can only be careful with requests that have none. `Workers` wraps
+each whole request (see `client.envelope`). See journal/routers.md.
 """
 
 import math
@@ -21,9 +21,10 @@ from weightrelay.worker.engine import Json, Route
 from weightrelay.worker.serving.asked import Asked
 from weightrelay.worker.serving.heartbeats import BEATING, ask_for_heartbeats
 
-# sglang-router adds the first to a chat, a completion or a `/generate`, and the rest to a response.
+# sglang-router adds the first set to a chat, a completion or a `/generate`, and the second set to a
+# response.
 _ADDED_FIELDS = ({"return_hidden_states"}, {"priority", "top_k", "min_p"})
-# Both routers spell these out. They are the defaults of the engines that know them.
+# Both routers add these fields. The values are the defaults of the engines that know them.
 _SPELLED_OUT = {"no_stop_trim": False, "return_hidden_states": False} | dict.fromkeys(
     ("separate_reasoning", "stream_reasoning", "include_reasoning"), True
 )

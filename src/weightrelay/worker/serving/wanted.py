@@ -1,4 +1,4 @@
-"""Which versions may answer a request, as its fields and headers say."""
+"""This module reads, from a request's fields and headers, which versions may answer it."""
 
 import difflib
 import math
@@ -20,11 +20,11 @@ _HEADERS = {
 }
 OUR_FIELDS = (*_HEADERS, "weights_files_hash", "return_text", "across_versions")
 _ABOUT_VERSIONS = re.compile(r"^weights_|weights?_?ver|^(min|max|model|policy|across)?_?versions?$")
-_LIKENESS = 0.85  # No option of an engine comes as near to one of ours.
+_LIKENESS = 0.85  # No option of an engine is this similar to one of ours.
 
 
 class Naming(msgspec.Struct, frozen=True, kw_only=True):
-    """The fields by which a request names versions."""
+    """A request names versions by these fields."""
 
     weights_version: Annotated[int, msgspec.Meta(ge=1)] | None = None
     min_weights_version: Annotated[int, msgspec.Meta(ge=0)] | None = None
@@ -37,7 +37,7 @@ class Wanted:
     most: float = math.inf
 
     def check_not_passed(self, version: int) -> None:
-        """A worker only moves forward, so there is nothing to wait for."""
+        """Rejects a request for an older version, since a worker only moves forward."""
         if version > self.most:
             raise Rejected(
                 f"this worker is at version {version}, and the request allows none after"
@@ -49,7 +49,7 @@ ANY = Wanted()
 
 
 def wanted_by(http: web.Request, named: Naming) -> Wanted:
-    """Every field and every header must hold."""
+    """Returns the range of versions that satisfies every field and every header."""
     extensions = (it[2:] for it in map(str.lower, http.headers) if it.startswith("x-"))
     for name in (it.replace("-", "_") for it in extensions if "weight" in it):
         if name not in _HEADERS and _resembles_ours(name[:64]):
@@ -71,7 +71,7 @@ def names_a_version(http: web.Request, named: Naming) -> bool:
 
 
 def check_spelling(names: Iterable[str]) -> None:
-    """Of fields that go to the engine. It ignores what it doesn't know, whatever that asks for."""
+    """Rejects misspellings of the worker's fields, which the engine would silently ignore."""
     for name in names:
         if _resembles_ours(name[:64]):
             raise Rejected(
