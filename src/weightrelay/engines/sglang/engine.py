@@ -1,8 +1,8 @@
-"""Loads versions into an SGLang, and passes on its replies.
+"""This module loads versions into an SGLang server, and passes on its replies.
 
 SGLang is always asked for a whole reply. Its streams can repeat or lose text, have no token ids in
-a chat, and don't say which weights made them. A whole reply has the server's `weight_version`: a
-label that one process alone was ever given, in the very call that gave it the weights.
+a chat, and don't say which weights made them. A whole reply has the server's `weight_version`. That
+*label* was only ever given to one process, in the very call that gave it the weights.
 """
 
 import asyncio
@@ -68,20 +68,21 @@ _TRIAL: Json = {"prompt": "Hello, and how are you?", "max_tokens": 1, "temperatu
 
 
 class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    model_dir: str  # the folder that the server is started on
+    model_dir: str  # The server is started on this folder.
     api_key_file: str
-    url: str = "http://127.0.0.1:30000"  # of the server itself, and not of a router
-    python: str = sys.executable  # one that has transformers and weightrelay
-    # By default the version's own folder, which SGLang must reach anyway, and which goes with it.
+    url: str = "http://127.0.0.1:30000"  # This must be the server itself, and not a router.
+    python: str = sys.executable  # This Python must have transformers and weightrelay.
+    # The default is the version's own folder, which SGLang must reach anyway.
     scratch_dir: str | None = None
     step_timeout_s: Seconds = 60.0  # After this a step is taken to hang, and its requests fail.
-    self_check: bool = True  # Compare its logprobs with transformers', once for each configuration.
-    trusted_settings: tuple[str, ...] = ()  # of the server's, beyond those known to be safe
+    # This compares logprobs with transformers', once for each configuration.
+    self_check: bool = True
+    trusted_settings: tuple[str, ...] = ()  # These are allowed, beyond the known safe settings.
 
 
 @dataclass(frozen=True, slots=True)
 class _Plan:
-    """A version that has passed every check that leaves the server alone."""
+    """This is a version that has passed every check that doesn't disturb the server."""
 
     settings: Settings
     fitness: Fitness
@@ -102,9 +103,9 @@ def _label_of(folder_hash: str, token: str) -> str:
 @dataclass(frozen=True, slots=True)
 class _Held:
     token: str
-    label: str  # of the load that gave the server its base, which may be an earlier one
-    base_hash: str | None  # if it has an adapter
-    adapter: str | None  # its name on the server
+    label: str  # This is of the load that gave the server its base, which may be an earlier load.
+    base_hash: str | None  # This is set if the version has an adapter.
+    adapter: str | None  # This is the adapter's name on the server.
     settings: Settings
     vocabulary_size: float
     ends: frozenset[int | str]
@@ -133,7 +134,7 @@ class SglangEngine:
         self._findings = defaultdict[tuple[str, ...], Findings](Findings)
         self._patches, self._base = Patches(), Base()
         self._across = Across()
-        self._ranks: SglangRanks | None = None  # as of the last load
+        self._ranks: SglangRanks | None = None  # These are as of the last load.
 
     @property
     def last_load(self) -> str:
@@ -150,15 +151,16 @@ class SglangEngine:
         return await self._ranks.observe(load)
 
     async def check(self, load: Load) -> None:
-        with contextlib.suppress(Unavailable, Rejected):  # That is no fault of the version's.
+        with contextlib.suppress(Unavailable, Rejected):  # Neither is the version's fault.
             plan = await self._plan(load)
             await self._patches.finish_staging(ranks := self._ranks_for(plan), load)
             if load.patch and await ranks.suffices(Offer.of(load.patch)):
                 return
-        await load.until_written()  # Otherwise the pause would wait for it.
+        await load.until_written()  # Otherwise the pause would wait for the buffer.
 
     async def pause(self) -> None:
-        """SGLang has its own copy of the weights, so requests go on until the load needs it."""
+        """Does nothing. SGLang has its own copy of the weights, so requests go on until the
+        load."""
 
     async def load(self, load: Load) -> None:
         self._across.begin_load(load)
@@ -253,7 +255,7 @@ class SglangEngine:
         await self._scrub.end()
         await self._server.close()
 
-    # Loading.
+    # These methods load a version.
 
     async def _plan(self, load: Load) -> _Plan:
         folder = await in_thread(None, Folder.read, Path(self._options.model_dir))
@@ -311,7 +313,7 @@ class SglangEngine:
 
     async def _replace_weights(self, plan: _Plan, last: _Held | None) -> _Held:
         server, load, folder = self._server, plan.fitness.load, plan.fitness.folder
-        # It goes on with a closed request for a while, and can't flush until that has ended.
+        # SGLang goes on with a closed request for a while, and can't flush until that has ended.
         await server.abort_all()
         await server.post(f"/flush_cache?timeout={_IDLE_WAIT_S}", {})
         await unload_adapters(server)
@@ -319,7 +321,7 @@ class SglangEngine:
         if plan.lora:
             await plan.lora.load_into(server, plan.scratch_dir)
         has_template_stops = await decoding.has_built_in_template(server)
-        # It may have been started in another way since the plan was made.
+        # SGLang may have been restarted with other settings since the plan was made.
         if (await Settings.of(server)).launch != plan.settings.launch:
             raise Unavailable("SGLang has been restarted")
         skipped = await in_thread(None, plan.fitness.skipped, plan.findings)
@@ -359,12 +361,12 @@ class SglangEngine:
         await self._server.update(load.folder, label, manifest=plan.manifest)
         self._patches.last_load = FULL + "it has an adapter"
         own_hash = await in_thread(None, base_hash_of_data, load.layout, load.data)
-        await load.until_written()  # It raises if the buffer has been written meanwhile.
+        await load.until_written()  # This raises if the buffer has been overwritten meanwhile.
         return public_name(label), own_hash
 
     async def _try(self, held: _Held, plan: _Plan) -> None:
         try:
-            # Another server dies of logits that are NaN, or fails the request.
+            # Without this setting, NaN logits kill the server or fail the request anyway.
             if held.settings.is_on(SANITIZE):
                 async for _ in self._ask(held, Request(held.token, "completions", _TRIAL)):
                     pass
@@ -393,7 +395,7 @@ class SglangEngine:
             reference = Reference(unknown="its cache is quantized")
         self._comparisons.judge(setup, load, scores, reference)
 
-    # Answering.
+    # These methods answer requests.
 
     def _holding(self, token: str) -> _Held:
         if self._held is None or self._held.token != token:
@@ -401,7 +403,7 @@ class SglangEngine:
         return self._held
 
     async def _answer(self, held: _Held, request: Request) -> AsyncGenerator[Json, None]:
-        """Gives any progress, and then the reply with all of its token ids."""
+        """Yields any progress, and then the reply with all of its token ids."""
         wanted = request.body.get("logprobs")
         if wants_logprobs := bool(wanted) if request.is_chat else wanted is not None:
             check_gives_own_logprobs(request.body, held.settings)
@@ -423,9 +425,9 @@ class SglangEngine:
         await decoding.check_no_prompt_is_empty(self._server, request)
 
     async def _ask(self, held: _Held, request: Request) -> AsyncGenerator[Json, None]:
-        """Gives any steps of its progress, and then the reply."""
+        """Yields any steps of the request's progress, and then the reply."""
         route, body = request.route, request.body
-        if body.get("include_stop_str_in_output"):  # vLLM's name, which SGLang would ignore
+        if body.get("include_stop_str_in_output"):  # SGLang would ignore vLLM's name for this.
             body = body | {"no_stop_trim": True}
         asked = logprobs.with_likeliest(route, body) | _WHOLE
         asked.pop("model", None)  # SGLang would take what follows a colon in it for an adapter.
@@ -454,7 +456,7 @@ class SglangEngine:
             return await self._server.post(path, body | {"lora_path": held.adapter})
 
     async def _abort_all(self) -> None:
-        """A cut reaches every request at once, and they share one call."""
+        """Aborts all requests. A cut reaches every request at once, so they share one call."""
         if self._abort is None or self._abort.done():
             self._abort = asyncio.create_task(self._server.abort_all())
         await asyncio.shield(self._abort)
@@ -465,7 +467,7 @@ def _blaming(held: _Held) -> Iterator[None]:
     try:
         yield
     except (Rejected, Unavailable) as error:
-        if "Grammar" in str(error):  # SGLang takes a dead end for a fault of its own.
+        if "Grammar" in str(error):  # SGLang reports a grammar's dead end as its own fault.
             raise Rejected(str(error)) from None
         if held.adapter and held.adapter in str(error):
             raise Unavailable("SGLang has lost that version's adapter") from None

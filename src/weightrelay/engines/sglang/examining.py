@@ -1,4 +1,4 @@
-"""Asks SGLang what it computes and holds, for the self-check, the scrub and the trial of patches.
+"""This module asks SGLang what it computes and holds, for the self-check, scrub and patch trial.
 
 Each function raises Unavailable unless the server has the given label.
 """
@@ -27,7 +27,7 @@ async def checksums(server: Server, label: str, findings: Findings) -> Checksums
     """Returns the checksums of the parameters that a load writes, and of the adapter."""
     written = set[str]().union(*findings.writes.values())
     found = (await checksums_of(server)).items()
-    check_label(await server.label(), label)  # Another load is no rot.
+    check_label(await server.label(), label)  # Another load must not be taken for corruption.
     return {
         f"{name} on rank {rank}": it
         for (rank, name), it in found
@@ -55,6 +55,6 @@ async def score(
     for logprob, token, _ in told.get("output_token_logprobs") or ():
         tokens.append(token)
         found.append(logprob)
-    if None in found:  # as JSON spells NaN
+    if None in found:  # JSON spells NaN as null.
         raise logprobs.NoTokenToPick
     return tokens, found

@@ -1,4 +1,4 @@
-"""Lets `engines.patches` give its orders to SGLang's ranks."""
+"""This module lets `engines.patches` give its orders to SGLang's ranks."""
 
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
@@ -30,16 +30,16 @@ class SglangRanks:
     server: Server
     server_id: str
     base: Base
-    labelled: Callable[[str], str]  # makes the server's label for a token
-    observe_under: Callable[[str], Awaitable[Observation]]  # takes the server's public label
-    manifest: Manifest  # without an order
+    labelled: Callable[[str], str]  # This makes the server's label for a token.
+    observe_under: Callable[[str], Awaitable[Observation]]  # This takes the server's public label.
+    manifest: Manifest  # This has no order.
 
     async def verdict(self, layout: str) -> str | None:
         verdicts = [it.verdict for it in await self.server.ask_ranks(Question(layout=layout))]
         return None if None in verdicts else next(filter(None, verdicts), "")
 
     async def load(self, load: Load, order: Order) -> str:
-        """A patch that suffices doesn't wait until the worker has written its own buffer."""
+        """Sends an order, without waiting for the worker's buffer if the patch alone suffices."""
         if not (order.patch and await self.suffices(order.patch)):
             await load.until_written()
             return await self._send(load, order)

@@ -1,4 +1,4 @@
-"""Loads a vLLM server and asks it, whoever has started that server."""
+"""This module loads versions into a vLLM server and sends it requests, whoever has started it."""
 
 import asyncio
 import contextlib
@@ -56,11 +56,11 @@ from weightrelay.worker.passing import Call, Event
 S = TypeVar("S", bound=Connection)
 
 _NAME = "vLLM"
-_PREPARE_S = 5.0  # of a version's 30 s, for the ranks to map a buffer that is new to them
+_PREPARE_S = 5.0  # The ranks get this much of a version's 30 s to map a buffer that is new to them.
 
 
 class Vllm(ABC, Generic[S]):
-    """On the first host of a replica, or the only one."""
+    """This engine runs on the first host of a replica, or on a worker with the whole model."""
 
     maps_buffer = False
     takes_adapters = True
@@ -70,17 +70,19 @@ class Vllm(ABC, Generic[S]):
     def __init__(self, setup: Setup, scratch_tensors: list[str]) -> None:
         self._setup, self._scratch_tensors = setup, scratch_tensors
         self._server: S | None = None
-        self._loaded: Model | None = None  # the last that fitted
-        self._conditions = "{}"  # of its load, in JSON
-        self._fits: tuple[object, list[Fit]] = None, []  # the last: of what, and theirs
-        self._placeless: object = None  # the last configuration and layers that it refused
+        self._loaded: Model | None = None  # This is the last model that loaded.
+        self._conditions = "{}"  # These are that load's conditions, in JSON.
+        # This caches the last outlines, and their fits.
+        self._fits: tuple[object, list[Fit]] = None, []
+        # vLLM last refused an adapter for this configuration and these layers.
+        self._placeless: object = None
         self._folder = setup.data_dir / "vllm"
         advice = "Give it --model-impl transformers, or use another engine"
         self._verdicts = Verdicts.of(setup, "vllm")
         self._comparisons = Comparisons(_NAME, advice, self._verdicts)
         self._scrub = Scrub()
         self._patches = Patches()
-        self._sufficient: Offer | None = None  # a patch that the ranks can take without the buffer
+        self._sufficient: Offer | None = None  # The ranks can take this patch without the buffer.
 
     @property
     def last_load(self) -> str:
@@ -95,7 +97,7 @@ class Vllm(ABC, Generic[S]):
         if (loaded := self._loaded) is None:
             return
         if (outlines := [model.outline, loaded.outline])[0] != outlines[1]:
-            if self._fits[0] != outlines:  # Later versions keep a bad one.
+            if self._fits[0] != outlines:  # Cache the fits, as later versions repeat a bad outline.
                 fits = await asyncio.gather(*(self._fit(it) for it in (model, loaded)))
                 self._fits = outlines, fits
             fit, loaded_fit = self._fits[1]
@@ -107,7 +109,7 @@ class Vllm(ABC, Generic[S]):
             conditions = msgspec.json.decode(self._conditions, type=Conditions)
             await in_thread(None, conditions.check, load, model.dtype, loaded.layout.starts_bytes)
         if self._server and self._server.running:
-            with contextlib.suppress(Unavailable):  # The load says what is wrong.
+            with contextlib.suppress(Unavailable):  # The load will report the error.
                 await self._prepare(self._server, load)
 
     async def load(self, load: Load) -> None:
@@ -142,7 +144,8 @@ class Vllm(ABC, Generic[S]):
         return await self._ranks_of(self._server).observe(load)
 
     async def pause(self) -> None:
-        """It has a copy, so its requests go on until the gate pauses them for the next load."""
+        """Does nothing. vLLM has a copy, so requests go on until its gate pauses them for a
+        load."""
 
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
         async with contextlib.aclosing(self._exchange(request).generate()) as answers:
@@ -196,7 +199,8 @@ class Vllm(ABC, Generic[S]):
     async def _compare_with_transformers(
         self, server: S, model: Model, load: Load, adapter: Adapter | None = None
     ) -> None:
-        """A trained adapter may change too little to show a fault, so a made-up one stands in."""
+        """Compares the server's logprobs with transformers', if that is due. A trained adapter may
+        change too little to show a fault, so a synthetic adapter stands in for it."""
         if (setup := await self._compared_setup(model)) is None:
             return
         setup = setup, adapter and adapter.layers
@@ -235,7 +239,7 @@ class Vllm(ABC, Generic[S]):
         return self._sufficient is not None
 
     async def _prepare(self, server: S, load: Load) -> str | None:
-        """Has the ranks map its buffer while they generate. Says why they can't, if so."""
+        """Has the ranks map the load's buffer while they generate. Says why they can't, if so."""
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_PREPARE_S):
                 return str(await server.call(PREPARE, str(load.path.absolute())))
@@ -252,13 +256,13 @@ class Vllm(ABC, Generic[S]):
             server.base_hash = wanted
         elif is_apart:
             own_hash = await in_thread(None, base_hash_of_data, load.layout, load.data)
-            await load.until_written()  # It raises if the buffer has been written meanwhile.
+            await load.until_written()  # This raises if the buffer has been overwritten meanwhile.
             server.base_hash = own_hash
 
     async def _fill(
         self, server: S, load: Load, adapter: Json | None = None, keeps_base: bool = False
     ) -> None:
-        """Makes a load that no patch can follow: one for a check, or one with an adapter."""
+        """Makes a load that no patch can follow, for a self-check or with an adapter."""
         self._patches.forget("the engine held an adapter" if adapter else "the server is new")
         if not keeps_base:
             self._scrub.forget()
@@ -269,7 +273,7 @@ class Vllm(ABC, Generic[S]):
         return VllmRanks(server, partial(self._carry_out, server), self._scratch_tensors)
 
     async def _carry_out(self, server: S, load: Load, order: Order) -> str:
-        """The scrub goes on from its old checksums for the memory that a patch doesn't write."""
+        """Sends an order. After a patch, the scrub keeps its checksums of the unpatched memory."""
         is_patched = False
         try:
             refusal = await self._send_order(server, load, order)
@@ -280,7 +284,7 @@ class Vllm(ABC, Generic[S]):
                 self._scrub.forget()
 
     async def _send_order(self, server: S, load: Load, order: Order) -> str:
-        """A patch that suffices doesn't wait until the worker has written its own buffer."""
+        """Sends an order, without waiting for the worker's buffer if the patch alone suffices."""
 
         async def send(**changes: object) -> str:
             sent = msgspec.to_builtins(msgspec.structs.replace(order, **changes))
@@ -297,7 +301,7 @@ class Vllm(ABC, Generic[S]):
             return str(error.__cause__)
 
     async def _send(self, server: S, load: Load, more: Json) -> str:
-        """Returns why the ranks have loaded in full, if they were asked for something else."""
+        """Sends a load. Returns why the ranks loaded in full, if they were asked for less."""
         server.base_hash = None
         try:
             outcome = await self._watching(server, load, order_load(server, load, more))
@@ -321,17 +325,17 @@ class Vllm(ABC, Generic[S]):
         return self._server.session
 
     async def _warm_up(self, token: str) -> None:
-        """vLLM compiles its sampler on first use, for one sequence and again for several. A server
-        whose settings refuse these requests is sound all the same, and only slower at first."""
+        """Sends a few requests, since vLLM compiles its sampler on first use, for one sequence and
+        again for several. A server that refuses them is still correct, and only slower at first."""
         body: Json = {"prompt": USUAL_PROMPT, "max_tokens": 8, "ignore_eos": True, "logprobs": 1}
-        # Its defaults may be greedy, and it may have no tokenizer.
+        # The server's defaults may be greedy, and it may have no tokenizer.
         body |= {"temperature": 1, "return_tokens_as_token_ids": True}
         for count in (1, 4):
             with contextlib.suppress(Rejected):
                 async for _ in self.generate(Request(token, "completions", body | {"n": count})):
                     pass
 
-    # What depends on who starts the server.
+    # These methods depend on who starts the server.
 
     @property
     @abstractmethod
@@ -351,15 +355,15 @@ class Vllm(ABC, Generic[S]):
 
     @abstractmethod
     async def _checked_server(self, model: Model, load: Load) -> S:
-        """One for that model, whose reload has passed the self-check."""
+        """Returns a server for that model, whose reload has passed the self-check."""
 
     @abstractmethod
     async def _compared_setup(self, model: Model) -> object:
-        """All that decides what the server computes. None if the self-check is off."""
+        """Returns all that decides what the server computes, or None if the self-check is off."""
 
     @abstractmethod
     async def _reference(self, asked: Question, server: S, load: Load) -> Reference: ...
 
     async def _watching(self, server: S, load: Load, loading: Awaitable[Outcome]) -> Outcome:
-        """Giving up before `load_timeout_s` pays only if the server can then be replaced."""
+        """Awaits a load. A subclass that can replace its server may give up before the timeout."""
         return await loading

@@ -1,7 +1,7 @@
-"""One vLLM server whose pipeline stages are on the hosts of a replica.
+"""This module runs one vLLM server whose pipeline stages are on the hosts of a replica.
 
-The first host runs the API, and the others start their stages when it says. A stage can't join a
-server that is running, so if one fails, all are started again.
+The first host runs the API, and tells the other hosts when to start their stages. A stage can't
+join a running server, so if one stage fails, all are started again.
 """
 
 import asyncio
@@ -26,25 +26,25 @@ from weightrelay.worker.engine import Json, Load, PatchFile, Request, Setup
 T = TypeVar("T")
 
 _WATCH_EVERY_S = 1.0
-_PIECE_BYTES = 1 << 19  # half of what a message between hosts may have
+_PIECE_BYTES = 1 << 19  # This is half of the largest message between hosts.
 _NO_REQUESTS = "only the first host of a replica takes requests"
 
 
 class _Question(msgspec.Struct, frozen=True):
-    """From the first host, about one server's stage on another. The answer is its fault, if any."""
+    """The first host asks this about another host's stage. The answer is its fault, if any."""
 
     rendezvous: Rendezvous
     start: bool = False
     start_on: str | None = None
-    conditions: str | None = None  # of the load that has just ended, in JSON
-    # For the host that has this part. The question's states come before it, in pieces.
+    conditions: str | None = None  # These are of the load that has just ended, in JSON.
+    # These fields are for the host that has this part. The states are sent first, in pieces.
     part: int = 0
     states: str = ""
     reference: Question | None = None
 
 
 class OtherStages:
-    """The first host's side."""
+    """This is the first host's side."""
 
     def __init__(self, setup: Setup) -> None:
         self._host_count = setup.part.count
@@ -63,7 +63,7 @@ class OtherStages:
     async def finish_reference(
         self, server: Server, load: Load, asked: Question, begun: Reference
     ) -> Reference:
-        """Each host in turn goes on through its own layers."""
+        """Has each host in turn continue the reference computation through its own layers."""
         for part in range(2, self._host_count + 1):
             if begun.unknown:
                 break
@@ -76,7 +76,7 @@ class OtherStages:
         return begun
 
     async def watching(self, server: Server, load: Load, work: Awaitable[T]) -> T:
-        """A start or a load would wait to its timeout for a stage that has failed."""
+        """Awaits `work`, but fails at once if a stage fails, and not only at the timeout."""
 
         async def watch() -> NoReturn:
             while True:
@@ -118,10 +118,10 @@ def check_can_span(load: Load) -> None:
 
 
 class LaterStage:
-    """On a replica's other hosts. Its ranks copy their part when the first host's server loads."""
+    """This is the engine of every other host. Its ranks copy their part when the server loads."""
 
     maps_buffer = False
-    takes_adapters = True  # It refuses them.
+    takes_adapters = True  # It refuses adapters, and so never ignores one.
     last_load = "see the replica's first host"  # Its ranks load only after its `load` has returned.
 
     def __init__(self, setup: Setup) -> None:
@@ -129,16 +129,17 @@ class LaterStage:
         self._setup = setup
         self._options = setup.options_as(Options)
         self._server: Server | None = None
-        self._given: tuple[str, Model, Path] | None = None  # with its token and its file
-        self._states = ""  # for the reference
-        self._loaded: tuple[Model, Conditions] | None = None  # the last that fitted
+        # This is the last load's token, model and file.
+        self._given: tuple[str, Model, Path] | None = None
+        self._states = ""  # These are the input of the reference computation.
+        self._loaded: tuple[Model, Conditions] | None = None  # This is the last model that loaded.
 
     async def stage(self, patch: PatchFile) -> None:
-        """Its ranks hear only from the first host, and stage this when that host stages its own."""
+        """Leaves the offer for the ranks, which stage it when the first host tells them to."""
         await in_thread(None, write_offer, patch, self._setup.data_dir)
 
     async def check(self, load: Load) -> None:
-        """Only its values: the first host has checked the names and shapes of all parts."""
+        """Checks only the values, since the first host has checked all the names and shapes."""
         if self._loaded is None:
             return
         (loaded, conditions), model = self._loaded, await self._model_of(load)
@@ -167,7 +168,7 @@ class LaterStage:
             start_on = Path(asked.start_on) if asked.start_on else None
             needs = self._options, model.files, model.dtype, start_on, asked.rendezvous
             old, self._server = self._server, Server(self._setup, *needs)
-            if old is not None:  # The new one waits for its processes to be gone.
+            if old is not None:  # The new server waits for the old one's processes to be gone.
                 await old.close()
         if self._server is None or self._server.rendezvous != asked.rendezvous:
             return {"fault": "it does not run this server's stage"}
