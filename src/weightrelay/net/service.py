@@ -1,5 +1,5 @@
-"""This module runs a node's process: it locks its folder, serves its routes, and stops on
-signals."""
+"""This module runs a node's process, which locks its folder, serves its routes and handles
+stops."""
 
 import asyncio
 import contextlib
@@ -94,7 +94,8 @@ def run_node(
 
 
 def _on_signal(number: int, handle: Callable[[int], None]) -> None:
-    """Installs a signal handler. uvloop's `add_signal_handler` may count a signal twice."""
+    """Installs a signal handler. uvloop's `add_signal_handler` may count a signal twice if it comes
+    just after another."""
     loop = asyncio.get_running_loop()
 
     def note(*_: object) -> None:

@@ -123,7 +123,8 @@ class Link:
         # This holds, for each store, the connection, the last note sent on it, and the time.
         self._said: dict[str, tuple[object, list[Announcement], float]] = {}
         silence_s = sibling_silence_s(cluster.settings.lease_s)
-        timing = Timing(link_deadline_s=silence_s)  # A frozen store gets the same timeout.
+        # A frozen store must be given up as soon as a frozen sibling is.
+        timing = Timing(link_deadline_s=silence_s)
         self.scheduler = Scheduler(
             self._owned,
             timing,

@@ -4,8 +4,9 @@ A silent worker may be cut off and still running. So it is remembered, across re
 says goodbye, comes back at another address, or an operator forgets it. Only a region that is judged
 by its number of workers has a limit on that silence.
 
-A worker asks only one relay at a time, so each relay keeps a copy of its siblings' rows. Otherwise
-stopping a relay would erase its silent workers. Reports are unsigned, so copies count as hearsay.
+A worker asks only one relay at a time, and a silent worker can't ask another. So each relay keeps a
+copy of its siblings' rows, or stopping a relay would erase all trace of its silent workers. Reports
+are unsigned, so a copy is marked as hearsay.
 """
 
 import asyncio
@@ -351,9 +352,10 @@ class WorkerRegistry:
                 self._copies.pop(key, None)
 
     def _has_expired(self, row: Row, heard_at_s: float) -> bool:
-        """Returns whether a worker's silence, counted at most from this relay's start, is too long.
+        """Returns whether a worker has been silent for too long.
 
-        A saved row may be newer than it seems. A first host never expires: it keeps out a second.
+        The count starts no earlier than this relay did, since a saved row may be newer than it
+        seems. A replica's first host never expires, since its row keeps out a second first host.
         """
         silent_s = now_s() - max(heard_at_s, self._began_at_s)
         is_first_host = row.condition.part and row.condition.is_first
@@ -376,7 +378,8 @@ class WorkerRegistry:
                 self._copies[key] = replace(copy[0], condition=said), copy[1]
 
     def _note_namesakes(self, known: dict[tuple[str, str], tuple[Row, float]]) -> None:
-        """Finds workers of one name that ran at once, which a worker that moved never does."""
+        """Finds *namesakes*: different workers that run under one name. A worker that has only
+        moved to another address joined after its old address was last heard."""
         self._namesakes &= known.keys()
         running = [it for it in known.values() if _is_running(it[0].condition)]
         last_of = {it[0].condition.name: it for it in sorted(running, key=_recency)}
@@ -471,7 +474,7 @@ def _is_running(condition: Condition) -> bool:
 
 
 def _recency(known: tuple[Row, float]) -> float:
-    """Returns a sort key that favours a goodbye, whose copy rounding may have made too old."""
+    """Returns a sort key that favours a goodbye, since rounding may have aged a copy of it."""
     row, heard_at_s = known
     return heard_at_s + SILENT_S * _has_left(row.condition)
 

@@ -447,8 +447,8 @@ class Stores:
                         answerer = task.result()
                         agreed[find_node(stores, answerer.store or asked.name)] = answerer.boot_id
                     except WeightRelayError as error:
-                        # One store suffices to show that the log has gone back, if it is that
-                        # store's log.
+                        # One store's BadLog shows that the log has gone back, unless that store
+                        # belongs to another log.
                         if isinstance(error, BadLog) and not isinstance(error, OtherLog):
                             raise
                         errors.append(error)

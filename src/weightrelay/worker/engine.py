@@ -346,7 +346,8 @@ class RestartingEngine(Protocol):
     """An engine may have this method too, if some loads take as long as a start."""
 
     def would_restart(self) -> bool:
-        """Returns whether the last checked version needs a restart. Workers then take turns."""
+        """Returns whether the version of the last `check` needs a restart. If so, a region's
+        workers take turns to load it."""
 
 
 @runtime_checkable

@@ -26,7 +26,8 @@ _MANY_ELEMENTS, _SMALL = 1 << 16, 2.0**-6  # These are for `disturbed`.
 
 @dataclass(frozen=True, slots=True)
 class Code:
-    """This is how cells of one width encode numbers. No marker is a digit, or part of a marker."""
+    """This is how cells of one width encode numbers. No marker is a digit, or is a part of another
+    marker."""
 
     marker: int
     zero: int  # These are the bits of the digit 0.

@@ -49,8 +49,8 @@ class Admission:
         self.until_openable, self.notice_deletion = buffers.until_openable, buffers.notice_deletion
         self.is_closed = False
         self.programs = Programs(self.confirm, buffers)
-        # An engine lags the buffers, and must not serve an older version than a pin has. See
-        # `Loader`.
+        # An engine lags the buffers, and must not serve an older version than any reader has
+        # pinned. See `Loader`.
         self.newest_pinned = 0
         self.wait_for_engine: Callable[[float], Awaitable[bool]] | None = None
         # This says why the engine skips the active version, if it does.
