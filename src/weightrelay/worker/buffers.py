@@ -1,17 +1,18 @@
-"""Two buffers in shared memory, and the pins that keep one from being written.
+"""This module holds a worker's two buffers, and the pins that keep a buffer from being written.
 
 Only the standby buffer is ever written, and only once nothing pins it. The swap is one assignment
-on the event loop, which is also the only place where pins are taken, so no rollout sees it halfway.
-Before the swap a version is *staged*: it is verified, and may wait for a replica's other hosts.
+on the event loop, which is also the only place where pins are taken, so the swap is atomic. Before
+the swap a version is *staged*: it is verified, and may wait for a replica's other hosts. A buffer
+is *condemned* when it is found to have *rot*, which is corruption in memory.
 
 A version with other tensors needs a new buffer, and there is room for only two. So the standby
-buffer goes first, whoever here still refers to it, and leaves its memory (see `mapping`).
+buffer is removed first, even if views of it remain, and its memory is reused (see `mapping`).
 Readers in other processes notice that its file is gone and unmap it too (see `attachment`).
 
-A cleaner may delete a buffer's files. Its bytes stay, but no reader can open them, and Linux can't
-give them a name again. So that buffer is replaced in the same way, once it is the standby one.
-So is one with a file that someone has replaced or resized, which no check of the mapping can see,
-and one that a program still has open from a pin that has ended (see `loans`).
+A cleanup job may delete a buffer's files. The bytes stay, but no reader can open them, and Linux
+can't relink them. So that buffer is replaced in the same way, once it is the standby buffer. So is
+a buffer whose file was replaced or resized, which no check of the mapping can see, and a buffer
+that a program still has open after its pin has ended (see `loans`).
 """
 
 import asyncio
@@ -36,8 +37,8 @@ from weightrelay.worker.leftovers import empty, find_leftovers, mark_newest
 from weightrelay.worker.mapping import MappedFile, choose_spare, spares_in
 from weightrelay.worker.room import Room, file_bytes, footprint_bytes, header_of
 
-_FEW_TENSORS = 2000  # which take the loop a few milliseconds
-_PAGE_THREADS = 8  # More only contend for the kernel's locks on the file.
+_FEW_TENSORS = 2000  # This many take the event loop a few milliseconds.
+_PAGE_THREADS = 8  # More threads only contend for the kernel's locks on the file.
 _PAGE_SHARE_BYTES = 64 << 20
 
 
@@ -49,9 +50,9 @@ class Pin:
         self.hash = manifest.hash
         self.revoked = asyncio.Event()
         self.on_revoked: Callable[[], None] = lambda: None
-        self.unsound = False  # The bits were found damaged, so even what it has read is suspect.
-        self.is_firm = False  # Its holder keeps to limits of its own, so only rot revokes it.
-        self.is_exact = False  # It continues a rollout or a load, and lasts while a firm pin does.
+        self.unsound = False  # If true, the buffer was corrupt, so even earlier reads are suspect.
+        self.is_firm = False  # A firm pin's holder has its own time limits, so only rot revokes it.
+        self.is_exact = False  # This continues a rollout or load, and lasts while a firm pin does.
         self._released = released
         buffer.pins.add(self)
         buffer.pins_taken += 1
@@ -68,14 +69,14 @@ class Pin:
 
 
 class Buffers:
-    is_single = False  # `single_buffer.py` has one buffer take both roles.
+    is_single = False  # In `single_buffer.py`, one buffer takes both roles.
 
     def __init__(self, folder: Path, settings: Settings, part: Part = WHOLE) -> None:
         self.part = part
-        # Where else its first version may be found, until that has been tried.
+        # The first version may be found in these places, until they have been tried.
         self.checkpoint: Path | None = None
         self.older_leftover: Path | None = None
-        # For an engine that waits for the first version's layout and small files.
+        # An engine awaits this for the first version's layout and small files.
         self.first_files: asyncio.Future[tuple[Layout, dict[str, bytes]]] | None = None
         self._folder = folder
         self._room = Room(folder, settings.drain_s, is_single=self.is_single)
@@ -84,15 +85,15 @@ class Buffers:
         self._pin_timer: asyncio.TimerHandle | None = None
         self.changes = Notifier()
         self.active: Buffer | None = None
-        self.damaged = False  # The active buffer has rotted, or its files have been deleted.
-        self.is_rotten = False  # Without this, its bytes are sound for whoever has them mapped.
-        self.staged: Manifest | None = None  # verified in the standby buffer, and not yet served
-        self.rot_count = 0  # in buffers that had been served
-        # A copy is trusted only in the epoch in which it was made. Rot begins a new epoch, and so
-        # does a restart, which repairs the buffer without knowing what it should have held.
+        self.damaged = False  # The active buffer is corrupt, or its files have been deleted.
+        self.is_rotten = False  # If false, a damaged buffer's existing mappings are still sound.
+        self.staged: Manifest | None = None  # This is verified in the standby buffer, but unserved.
+        self.rot_count = 0  # This counts corruption in buffers that had been served.
+        # A copy is trusted only in the epoch in which it was made. Corruption begins a new epoch,
+        # and so does a restart, which repairs the buffer without knowing what it should have held.
         self.epoch = uuid.uuid4().hex
         self.is_resuming = False  # It serves nothing yet, but has weights that need only deltas.
-        self.is_ready_to_overwrite = False  # its `only_copy`
+        self.is_ready_to_overwrite = False  # This host is ready to overwrite its `only_copy`.
         self._kept: Pin | None = None
         self._fallback: Pin | None = None
         self._is_falling_back = False
@@ -114,12 +115,12 @@ class Buffers:
 
     @property
     def can_load(self) -> bool:
-        """Whether an engine can be given the active version now."""
+        """Returns whether an engine can be given the active version now."""
         return bool(self.active and self.manifest and not self.damaged)
 
     @property
     def only_copy(self) -> Entry | None:
-        """The active version, if the next one has to overwrite it."""
+        """Returns the active version, if the next version has to overwrite it."""
         return None
 
     @property
@@ -128,12 +129,12 @@ class Buffers:
 
     @property
     def rollouts(self) -> list[Pin]:
-        """The pins on either buffer, but for an engine's own."""
+        """Returns the pins on either buffer, except the firm pins."""
         pins = (*(self.active.pins if self.active else ()), *self.standby_pins)
         return [pin for pin in pins if not pin.is_firm]
 
     def selection(self, manifest: Manifest) -> Selection:
-        """What this host holds of that version."""
+        """Returns this host's part of a version."""
         return select(self.part, manifest.layout)
 
     def selections(self) -> dict[Entry, Selection]:
@@ -141,8 +142,7 @@ class Buffers:
         return {it.manifest.entry: it.selection for it in self.readable() if it.manifest}
 
     async def select(self, whole: Layout) -> Selection:
-        """For a layout that may be new. Its part and its header take time for each tensor, and are
-        then remembered."""
+        """Selects this host's part of a layout, on a thread if large. The result is cached."""
         if len(whole.tensors) > _FEW_TENSORS:
             await in_thread(None, lambda: header_of(select(self.part, whole).layout))
         return select(self.part, whole)
@@ -156,7 +156,7 @@ class Buffers:
         return Pin(self.active, self.manifest, partial(self._on_release, self.active))
 
     def pin_exactly(self, version: int, hash: str) -> Pin | None:
-        """The active version, or the replaced one while another pin keeps it from being written."""
+        """Pins a given version if it is active, or is the replaced version and is still pinned."""
         active = None if self.is_rotten else self.active
         for buffer in filter(None, (active, self._standby if self.standby_pins else None)):
             if (held := buffer.manifest) and (held.version, held.hash) == (version, hash):
@@ -172,7 +172,7 @@ class Buffers:
         )
 
     def keep(self, entry: Entry | None) -> None:
-        """Holds one firm pin, on behalf of all those that the replica's first host has."""
+        """Holds one firm pin, on behalf of all the pins on the replica's first host."""
         former = self._kept
         if (former.manifest.entry if former else None) == entry:
             return
@@ -184,7 +184,7 @@ class Buffers:
 
     @property
     def fallback(self) -> Manifest | None:
-        """The replaced version that readers get while the engine skips the active one."""
+        """Returns the replaced version that readers get while the engine skips the active one."""
         pin = self._fallback
         return pin.manifest if pin and pin in self.standby_pins else None
 
@@ -197,7 +197,7 @@ class Buffers:
         """Keeps the engine's version beyond the next swap, until a later one needs its buffer."""
         if (former := self._fallback) and engines and former.manifest is engines.manifest:
             return
-        if self._is_falling_back:  # For its readers it is replaced only now.
+        if self._is_falling_back:  # The readers' time limit starts only now.
             self._limit_standby_pins()
         self._fallback, self._is_falling_back = None, False
         if engines and engines.buffer is self.active and not self.is_rotten:
@@ -216,7 +216,7 @@ class Buffers:
         return [self.active, *pinned] if self.active else pinned
 
     def take_up_leftovers(self) -> Buffer | None:
-        """Once, at the start, and on a thread. Returns the standby buffer, if that has bytes."""
+        """Adopts the last process's buffers, once and on a thread. Returns any standby buffer."""
         made: list[Buffer] = []
         for path, layout, files in find_leftovers(self._folder)[: 1 if self.is_single else 2]:
             # There may be no room for a third copy of the small files.
@@ -244,7 +244,7 @@ class Buffers:
             await self.changes.until(lambda: not pins)
 
     async def drain(self, timeout_s: float) -> None:
-        """Both, before the worker stops. An engine's own pin lasts to the end."""
+        """Drains both buffers before the worker stops. An engine's own pin lasts to the end."""
         both = [buffer for buffer in (self.active, self._standby) if buffer]
         await self.changes.until(lambda: not self.rollouts, timeout_s)
         for buffer in both:
@@ -254,7 +254,7 @@ class Buffers:
         await self.changes.until(lambda: not self.standby_pins)
 
     async def claim_idle_standby(self) -> Buffer | None:
-        """Once its pins have gone of their own accord, and only if it has the active tensors."""
+        """Claims the standby buffer once its readers have left, if it has the active tensors."""
         standby, active = self._standby, self.active
         if not (standby and active and standby.layout.weights == active.layout.weights):
             return None
@@ -266,8 +266,8 @@ class Buffers:
         await self.check_replaced_version()
 
     async def check_replaced_version(self) -> None:
-        """Checks the standby buffer one last time, once its pins have gone, if an engine has loaded
-        it. An engine that skips the next versions would keep damage that no scrub sees any more."""
+        """Checks the standby buffer one last time, once it is unpinned, if an engine has loaded it.
+        An engine that skips the next versions would keep corruption that no scrub sees."""
         standby = self._standby
         if standby and standby.manifest and standby.was_loaded and self.look_for_rot:
             await self.changes.until(lambda: not standby.pins)
@@ -278,7 +278,7 @@ class Buffers:
             standby.was_loaded = False
 
     def unseal_standby(self) -> Buffer | None:
-        """It has been drained, and may be written from now on."""
+        """Makes the drained standby buffer writable, and returns it."""
         if self._standby is not None:
             assert not self._standby.pins
             self._standby.manifest = None
@@ -286,10 +286,10 @@ class Buffers:
         return self._standby
 
     async def claim_standby(self, whole: Layout) -> Buffer:
-        """A buffer for this host's part of the layout, once it has been drained.
+        """Returns a drained standby buffer for this host's part of the layout.
 
-        A worker with no version makes sure of the room for both buffers, but takes each page only
-        when it is first written, so that it can fetch meanwhile.
+        A worker with no version checks that there is room for both buffers, but allocates each page
+        only when it is first written, so that it can fetch meanwhile.
         """
         await self.make_writable(whole)
         standby = self.unseal_standby()
@@ -319,7 +319,7 @@ class Buffers:
         return standby
 
     async def take_standbys_pages(self) -> None:
-        """Ahead of need, so that no version waits for them."""
+        """Allocates the standby buffer's pages in advance, so that no version waits for them."""
         if (buffer := self._standby) and buffer.lacks_pages(rows := buffer.contents.all_rows):
             shares = buffer.contents.share_out(rows, len(buffer.data) // _PAGE_SHARE_BYTES)
             take = partial(in_thread, None, buffer.take_pages)
@@ -336,7 +336,7 @@ class Buffers:
                         await in_thread(pool, buffer.take_pages, share)
 
     async def _make_second(self, selection: Selection) -> None:
-        """Until the first swap, the active buffer only waits to become the standby one."""
+        """Allocates the active buffer, which is unused until the first swap makes it standby."""
         if (old := self.active) and old.layout.weights != selection.layout.weights:
             self.active = self.older_leftover = None
             await in_thread(None, old.remove, file_bytes(selection.layout))
@@ -346,7 +346,7 @@ class Buffers:
     async def _replace_standby(self, old: Buffer, selection: Selection) -> Buffer:
         self._standby, pages = None, None
 
-        def remove() -> None:  # Assigned on the thread, since the caller may be cancelled.
+        def remove() -> None:  # This assigns on the thread, since the caller may be cancelled.
             nonlocal pages
             pages = old.remove(keep_bytes=file_bytes(selection.layout))
 
@@ -360,7 +360,7 @@ class Buffers:
     async def _allocate_standby(
         self, selection: Selection, pages: MappedFile | None = None
     ) -> Buffer:
-        """A standby buffer that is still there differs only in its small files."""
+        """Makes the standby buffer. Any old one may differ only in its small files."""
         own = partial(setattr, self, "_standby")
         standby = await self._allocate(selection, own, self._standby, pages)
         if self.manifest is None:
@@ -379,7 +379,7 @@ class Buffers:
         if not old and spares_in(self._folder):
             size_bytes = file_bytes(layout)
             spare, reused_bytes = await in_thread(None, choose_spare, self._folder, size_bytes)
-        if pages and not spare:  # Their file has gone, and they alone would keep its memory.
+        if pages and not spare:  # The file has gone, and only these pages would keep its memory.
             await in_thread(None, pages.release)
             pages = None
         reused_bytes -= sum(it.untaken_bytes for it in (self.active, self._standby) if it)
@@ -387,7 +387,7 @@ class Buffers:
         own(None)
 
         def allocate() -> Buffer:
-            # Owned on the thread, or a cancelled caller would leave a file that nothing owns.
+            # Take ownership on the thread, or a cancelled caller would leak the file.
             buffer = Buffer(self._folder, selection, old, spare, pages, is_single=self.is_single)
             own(buffer)
             return buffer
@@ -396,8 +396,8 @@ class Buffers:
             return await in_thread(None, allocate)
 
     def stage(self, manifest: Manifest, checked_since_s: float) -> None:
-        """Every byte of the standby buffer has just been read, and found to be this version's. It
-        is scrubbed from now on, since a replica's other hosts may keep the swap waiting."""
+        """Records that every byte of the standby buffer was just verified as this version. It is
+        scrubbed from now on, since a replica's other hosts may delay the swap."""
         assert self.manifest is None or manifest.version >= self.manifest.version
         assert self._standby is not None
         self._standby.manifest, self._standby.scrubbed_at_s = manifest, checked_since_s
@@ -412,7 +412,7 @@ class Buffers:
     def swap(self) -> None:
         assert self.staged is not None and self._standby is not None
         is_repair = self.staged.version == self.version
-        self._standby.write_header()  # No hash covers it, and it may have rotted too.
+        self._standby.write_header()  # No hash covers the header, which may be corrupt.
         self._standby.is_overdue, self.staged = False, None
         mark_newest(self._standby.path)
         self.active, self._standby = self._standby, self.active
@@ -435,7 +435,7 @@ class Buffers:
         )
 
     def condemn(self, buffer: Buffer, row: int | None) -> None:
-        """It has rotted, in this row's chunk or in its header."""
+        """Marks a buffer as corrupt, in this row's chunk or its header, and revokes its pins."""
         self.damaged |= buffer is self.active
         self.is_rotten |= buffer is self.active
         if buffer is self._standby and self.staged:
@@ -452,7 +452,7 @@ class Buffers:
         self.on_condemned(buffer, buffer.manifest)
 
     def report_rot_elsewhere(self) -> None:
-        """An engine may have loaded the damage from another host of the replica."""
+        """Reports corruption on another host of the replica, which an engine may have loaded."""
         self.epoch = uuid.uuid4().hex
         for buffer, manifest in self._served():
             self.on_condemned(buffer, manifest)
@@ -461,8 +461,8 @@ class Buffers:
         return [(it, it.manifest) for it in (self.active, self._standby) if it]
 
     def notice_deletion(self) -> None:
-        """Has the active buffer repaired if it has lost files. Its pins are sound, and stay,
-        unless something else has taken a file's place. That goes for the other buffer's too."""
+        """Has the active buffer repaired if it has lost files. Pins on either buffer stay valid,
+        unless another file has taken a file's place."""
         for buffer in filter(None, (self.active, self._standby)):
             buffer.loans.notice_returns()
         if self._standby and self.standby_pins and self._standby.look_for_edits():
@@ -478,10 +478,10 @@ class Buffers:
         self.on_deleted()
 
     async def until_openable(self) -> None:
-        """A reader in another process opens the active buffer by name. If the names have gone, it
-        waits for the repair, which may first have to drain the standby buffer."""
+        """Waits until a reader in another process can open the active buffer by name. Deleted files
+        need a repair, which may first have to drain the standby buffer."""
         self.notice_deletion()
-        patience_s = self._settings.lease_s  # as long as readers wait
+        patience_s = self._settings.lease_s  # Readers wait this long.
         if not await self.changes.until(lambda: self.is_rotten or not self.damaged, patience_s):
             raise Stale(f"the files of version {self.version} have been deleted: repairing it")
 
@@ -492,7 +492,7 @@ class Buffers:
         lasting = {pin for pin in buffer.pins if pin.is_firm or (pin.is_exact and has_firm)}
         for pin in [pin for pin in buffer.pins if pin.unsound or pin not in lasting]:
             pin.buffer.pins.remove(pin)
-            metrics.CUT_ROLLOUTS.inc(not pin.is_firm)  # An engine counts its own.
+            metrics.CUT_ROLLOUTS.inc(not pin.is_firm)  # An engine counts its own rollouts.
             pin.revoked.set()
             pin.on_revoked()
         self.changes.announce()

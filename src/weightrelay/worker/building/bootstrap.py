@@ -1,26 +1,23 @@
-"""Fills the standby buffer of a worker that has nothing, or is too far behind for deltas.
+"""This module fills the standby buffer of a worker that is empty, or too far behind for deltas.
 
-Each span is copied in bulk from a peer that holds the head of that moment (`swarm/copier.py`), so
-nothing comes twice however many versions the whole takes, and neither the relay nor the link is
-involved. A span that no peer announces is built from the newest keyframe and its chain instead.
-Finished spans are announced at once, and each bootstrapping worker takes them in an order of its
-own, so workers that start together feed each other. They follow the head by deltas. Here the head
-is that of `goal.py`, which leaves out versions that are still crossing the link.
+Each span is copied from a peer that holds the current head (`swarm/copier.py`), so nothing is sent
+twice however long the copy takes, and no relay or link is used. A span that no peer announces is
+built from the newest keyframe and its chain. Finished spans are announced at once, and follow the
+head by deltas. Each worker takes spans in its own order, so workers that start together supply each
+other. The head here is that of `goal.py`, which ignores versions still crossing the link.
 
-The buffer need not be empty. It may be the last process's, or have had pieces before their commit.
-Spans whose hashes match a kept version take only the deltas since. The others are first looked for
-elsewhere on the host (`checkpoints`).
+The buffer may hold the last process's weights, or pieces that came before their commit. Spans whose
+hashes match a kept version need only deltas. Others are first sought on the host (`checkpoints`).
 
-Peers may also send just enough that nothing stalls. So a worker that would be late at its present
-pace asks its relays for help, and tries a span of the keyframe. If that is quick it prefers the
-keyframe. If not, its own NIC may be what is slow, and a keyframe and chain would cost that more.
+Peers may send just enough to avoid a stall. So a worker that would be late at its current rate asks
+its relays for help, and makes a *trial* of one span of the keyframe. If that is quick, it prefers
+the keyframe. If not, its own NIC may be slow, and a keyframe and chain would cost that NIC more.
 
-Versions cross the link in order, so a keyframe from the trainer holds up all that come after it.
-Until the head is within reach, spans are built at that keyframe's version as its pieces arrive.
+Versions cross the link in order, so a trainer's keyframe delays every later version. Until the head
+is within reach, spans are built at that keyframe's version as its pieces arrive.
 
-The head may get another layout, whose spans are cut elsewhere. Then the spans that are on their way
-are finished, and the buffer takes that layout with its chunks. Their hashes say which of the new
-spans need only deltas.
+If the head gets a new layout, the spans in flight are finished, and the buffer's chunks move to
+that layout. Their hashes then show which of the new spans need only deltas.
 """
 
 import asyncio
@@ -63,9 +60,9 @@ from weightrelay.worker.swarm.supply import Swarm
 
 Build = Callable[[Buffer, Route, Manifest, range], Awaitable[None]]
 
-_FILL_S = 65.0  # of the 90 in which a new worker is due
+_FILL_S = 65.0  # A new worker is due within 90 s, so the fill should take at most this long.
 _MOST_TRIALS = 2
-# The pace is taken over this long: just short enough for a relay to count one wait from the first.
+# The rate is measured over this long, just short enough for a relay to see one unbroken wait.
 _PACE_S = 3 * TIMING.stall_s - 1
 
 
@@ -78,24 +75,24 @@ class Bootstrap:
         self._buffers = buffers
         self._build = build
         self._passes, self._width = passes, passes.width
-        self._spans: list[int] = []  # the numbers of those that touch the part
-        self._built: dict[int, Manifest] = {}  # the version that each span holds, by its number
-        self._versions: dict[Attempt, Manifest] = {}  # that a chunk may hold
-        # The share of the way round at which it starts. It keeps to it, since a new layout may cost
-        # a span at each end of each run of them.
+        self._spans: list[int] = []  # These are the numbers of the spans that touch the part.
+        self._built: dict[int, Manifest] = {}  # This maps a span's number to its version.
+        self._versions: dict[Attempt, Manifest] = {}  # A chunk may hold any of these versions.
+        # The worker starts at this fraction of the spans. The start stays fixed, since a new layout
+        # may cost a span at each end of each run of spans.
         self._start: float | None = None
-        self._is_outdated = False  # The head has another layout than the buffer.
-        # A version whose base numbers its spans otherwise, so that its snapshot is no sure start.
+        self._is_outdated = False  # This is true if the head has another layout than the buffer.
+        # This version's base numbers its spans differently, so the base's snapshot is no start.
         self._has_new_layout: Entry | None = None
-        self._target: Manifest | None = None  # that spans were last taken at
-        self._built_at_s = 0.0  # when a span was last finished
-        self._trials = 0  # of the keyframe, while peers were slow
+        self._target: Manifest | None = None  # Spans were last taken at this version.
+        self._built_at_s = 0.0  # This is when a span was last finished.
+        self._trials = 0  # This counts the trials of the keyframe.
         self._is_trial_due = self._prefers_keyframe = False
-        self._seen_keyframes: set[Keyframe] = set()  # that have been partly on offer
+        self._seen_keyframes: set[Keyframe] = set()  # Some pieces of these have been on offer.
         swarm.stalls.upcoming = self._upcoming
 
     async def fill(self) -> Manifest:
-        """Returns the oldest version that a span still holds. After a failure it carries on."""
+        """Fills the buffer, or resumes doing so. Returns the oldest version that a span holds."""
 
         async def gather(standby: Buffer) -> None:
             await self._take_all(standby)
@@ -112,10 +109,10 @@ class Bootstrap:
         return min(self._built.values(), key=lambda held: held.version, default=self._target)
 
     async def read_ahead(self) -> None:
-        """Reads the checkpoint while the first version is being uploaded, until it is cancelled."""
+        """Reads the checkpoint during the first version's upload, and waits to be cancelled."""
         path = self._buffers.checkpoint
         assert path is not None
-        with contextlib.suppress(NoSpace, BadConfig):  # If it is committed, the build says so.
+        with contextlib.suppress(NoSpace, BadConfig):  # The build after a commit reports these.
             layout = await self._swarm.pending.until_first_layout()
             standby = await self._buffers.claim_standby(layout)
             unknown = standby.contents.unknown(np.arange(standby.layout.chunk_count))
@@ -128,7 +125,7 @@ class Bootstrap:
         self._seen_keyframes.clear()
 
     async def _prepare(self) -> Buffer:
-        """Gives the standby buffer the layout that is to be filled, and finds what it has of it."""
+        """Gives the standby buffer the target's layout, and finds the spans it already holds."""
         target = await first_of(self._head(), self._keyframe_before_head())
         standby = await claim_with_chunks(self._buffers, self._passes, target.layout)
         oldest = min((held.version for held in self._built.values()), default=0)
@@ -140,7 +137,7 @@ class Bootstrap:
         if kept:
             at_hand = target, standby.contents.chunks, standby.contents.hashes
             self._built = await in_thread(None, starts_among, kept, *at_hand)
-        elif self._buffers.manifest:  # Its own version has been found to be no start.
+        elif self._buffers.manifest:  # The worker's own version is known to be no start.
             self._built = {}
         else:
             self._built = await self._find_on_host(standby, target)
@@ -153,7 +150,7 @@ class Bootstrap:
         return standby
 
     async def _find_on_host(self, standby: Buffer, target: Manifest) -> dict[int, Manifest]:
-        """Each place is asked only for the spans that those before it did not give."""
+        """Finds spans in the buffer, the older leftover and the checkpoint, in that order."""
         buffers, contents = self._buffers, standby.contents
 
         async def match() -> dict[int, Manifest]:
@@ -173,7 +170,7 @@ class Bootstrap:
         return found
 
     async def _ask_for_the_rest(self, target: Manifest, found: dict[int, Manifest]) -> None:
-        """The region's other hosts have the same checkpoint, and so may all lack the same."""
+        """Asks the relays at once for what the checkpoint lacks, since peers may lack it too."""
         swarm = self._swarm
         if rest := [number for number in self._spans if number not in found]:
             route = await find_route(swarm, newest_keyframe(self._state, target.version), target)
@@ -191,8 +188,11 @@ class Bootstrap:
             await turns.step()
 
     async def _take_all(self, standby: Buffer) -> None:
-        """Or as many spans as are begun before the head has another layout. A few are begun in
-        any case, or a head that always has one would keep the worker out."""
+        """Takes the missing spans, but stops early if the head gets another layout.
+
+        A few spans are always begun, or a layout that changes with every version would starve the
+        worker.
+        """
         if self._start is None:
             self._start = secrets.randbits(32) / (1 << 32)
         lacking = [number for number in self._spans if number not in self._built]
@@ -234,7 +234,7 @@ class Bootstrap:
             built, lacking = len(self._built) - before, len(self._spans) - len(self._built)
             left_s -= _PACE_S
             if detour.way is Way.SNAPSHOTS:
-                # Whole spans are timed, since rounding their count down could cost a sixth.
+                # Time whole spans, since rounding their count down could cost a sixth.
                 least_s = _PACE_S * built / (built + 1) if built > 0 else _PACE_S
                 took_s = max(self._built_at_s - since_s, least_s)
                 if lacking * took_s > built * max(left_s, _PACE_S):
@@ -270,7 +270,7 @@ class Bootstrap:
         return await named_manifest(self._swarm, self._state.head)
 
     async def _newest_that_fits(self) -> Manifest:
-        """The head, unless it has another layout than the buffer."""
+        """Returns the head, or the last target if the head has another layout than the buffer."""
         assert self._target is not None
         if not self._is_outdated:
             head = await self._head()
@@ -296,11 +296,9 @@ class Bootstrap:
             target = self._target = await self._newest_that_fits()
         return target
 
-    # Taking a span.
-
     async def _try_to_take(self, standby: Buffer, target: Manifest, unclaimed: Unclaimed) -> bool:
-        """It gives up if its pieces are out of reach while there is another place to start from,
-        or another span to go on with."""
+        """Claims and builds one span. Returns False if its pieces are out of reach, while another
+        starting version or another span is available."""
         recent = [target.entry]
         if target.base and target.entry != self._has_new_layout:
             recent.append(target.base)
@@ -349,7 +347,7 @@ class Bootstrap:
             return (best or self._keyframe()) != start
 
         async def give_up() -> bool:
-            await self._swarm.changes.next()  # So a retry can't spin.
+            await self._swarm.changes.next()  # This keeps a retry from spinning.
             await self._swarm.changes.until(has_better_start)
             return False
 
@@ -399,10 +397,10 @@ class Bootstrap:
             )
 
     def _offered(self, target: Manifest, versions: list[Entry]) -> tuple[int, int]:
-        """The spans that are announced as snapshots of these versions, and those of the keyframe.
+        """Returns bitmaps of the spans on offer as snapshots of these versions, and as a keyframe.
 
-        The keyframe counts only if it is all there. A trainer may have cut it elsewhere, and while
-        it is being seeded, the deltas of a span reach only the workers that keep to the same order.
+        Only a complete keyframe counts. A trainer may have cut it differently, and while it is
+        being seeded, a span's deltas reach only the workers that keep to the same order.
         """
         offered, keyframe = self._swarm.offered_pieces, self._keyframe()
         kept = (entry.attempt for entry in versions if entry.version >= self._state.floor)
@@ -420,22 +418,19 @@ class Bootstrap:
         return bool(self._offered(target, [])[1] >> number & 1)
 
     def _best_start(self, versions: list[Entry], number: int) -> Keyframe | None:
-        """The first of these whose snapshot of the span a peer announces. A snapshot is a keyframe
-        that nobody stores."""
+        """Returns the first of these whose snapshot of the span is on offer, as a `Keyframe`."""
         for entry in versions:
             name = PieceName(entry.attempt, number, compacted=True)
             if entry.version >= self._state.floor and self._swarm.is_within_reach(name):
                 return Keyframe(entry, 0, compacted=True)
         return None
 
-    # Following the head.
-
     def _behind(self) -> list[int]:
         head_version = self._goal.version
         return [number for number, held in self._built.items() if held.version < head_version]
 
     async def _advance(self, standby: Buffer) -> None:
-        """Now, while peers still have these deltas. Later they would have to come from a relay."""
+        """Updates the finished spans now, while peers still have the deltas, to spare a relay."""
         behind, target = self._behind(), await self._newest_that_fits()
         if not (numbers := [it for it in behind if self._built[it].version < target.version]):
             return
@@ -464,7 +459,7 @@ class Bootstrap:
     # An engine starts on the small files while the weights arrive, so those spans are taken first.
 
     def _awaited_files(self, target: Manifest) -> int:
-        """A bitmap that covers their spans, which are the last."""
+        """Returns a bitmap of the awaited small files' spans, which are the last spans."""
         awaited, chunks = self._buffers.first_files, _chunks_of_files(target)
         if not awaited or awaited.done() or not chunks:
             return 0
@@ -495,5 +490,5 @@ def _log_match(path: Path, found: dict[int, Manifest], span_count: int) -> None:
 
 
 def _are_cut_alike(one: Manifest, other: Manifest) -> bool:
-    """Whether a span's number means the same chunks in both."""
+    """Returns whether a span's number means the same chunks in both versions."""
     return one.layout == other.layout and (one.spans is other.spans or one.spans == other.spans)
