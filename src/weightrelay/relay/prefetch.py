@@ -79,6 +79,7 @@ class Prefetcher:
         self._pending_versions: list[Attempt] = []  # fetched as the stores announce them
         self._dropped: set[Attempt] = set()  # those of them that the region turned out to have had
         self._for_workers = SingleFlight[Series, None]()
+        self._from_trainer: Series | None = None  # the keyframe that it is fetching unasked
         self._rests = SingleFlight[Series, None]()
         self.oversized = OversizedKeyframes(watcher, cache, self._is_crossing, self._fetch_chain)
         self._chain_for_workers = SingleFlight[None, None]()
@@ -342,12 +343,23 @@ class Prefetcher:
         with contextlib.suppress(NoSpace):  # Then it is passed on only if a worker asks.
             await self._cache.reserve(step)
             if is_new and not keyframe.compacted:
-                await self._fetch([step], _WIDTH, self._unless_passed_on)
+                await self._fetch_trainers_keyframe(step)
             elif is_new and is_sent(state, keyframe.version, self._send_every):
                 await self._fetch([step], _BACKGROUND_WIDTH, self._after_deltas)
             else:
                 compact = partial(self._compact, self._keyframes.added_to(state))
                 await self._fetch([step], _BACKGROUND_WIDTH + COMPACTION_THREADS, compact)
+
+    async def _fetch_trainers_keyframe(self, step: Step) -> None:
+        """Fetches it unless the stores have compacted a newer one since, which may be crossing."""
+        if self._watcher.state.keyframes[-1].compacted:
+            return
+        self._from_trainer = Series(step.manifest.attempt)
+        try:
+            await self._fetch([step], _WIDTH, self._unless_passed_on)
+        finally:
+            self._from_trainer = None
+            self._link.fetcher.changes.announce()
 
     # For stalled workers.
 
@@ -388,14 +400,16 @@ class Prefetcher:
             )
 
     async def _after_older_keyframe(self, step: Step) -> None:
-        """Holds back a compacted keyframe while the one before it is crossing for a cold region.
+        """Holds back a compacted keyframe while the one before it is crossing the link.
 
         That one gives the workers all that they need, and this one can then be compacted from it.
         """
         older = keyframe_before(self.kept_state(), step.manifest.entry) if step.compacted else None
         if older:
             series = Series(older.entry.attempt, older.compacted)
-            await self._link.fetcher.changes.until(lambda: not self.is_asked_for(series))
+            await self._link.fetcher.changes.until(
+                lambda: not (self.is_asked_for(series) or series == self._from_trainer)
+            )
 
     async def _fetch_preferred(self, series: Series) -> None:
         """Hosts of other parts may add theirs meanwhile."""
