@@ -1,11 +1,14 @@
 """The real loader and buffers on virtual time, with a slow engine and rollouts that never end."""
 
 import asyncio
+import contextlib
 import math
 import random
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable, Coroutine, Sequence
+from functools import partial
 from itertools import accumulate
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any, cast
 from unittest.mock import AsyncMock, Mock, patch
 
@@ -51,16 +54,22 @@ class _Worker:
         admission = Mock(replica=alone, confirm=AsyncMock(), newest_pinned=0, is_closed=False)
         me, settings = cast(Any, self), EngineSettings("unused")
         self._dispatcher = Dispatcher(
-            [me], settings, _SETTINGS.drain_s, admission, me, self._buffers
+            self._engines(), settings, _SETTINGS.drain_s, admission, me, self._buffers
         )
-        [self._loader] = self._dispatcher.loaders
+        self._loader = self._dispatcher.loaders[0]
+
+    def _engines(self) -> list[Any]:
+        return [self]
+
+    def _loops(self) -> list[Callable[[], Coroutine[Any, Any, None]]]:
+        return [self._loader.run, self._build, self._ask]
 
     def longest_wait_s(self, publishes_s: list[float]) -> float:
         """For a version after the first."""
         world, loop = self.world, Loop(self.world, self.world.outside)
         for at_s in (0, *publishes_s):
             loop.call_later(at_s, self._publish)
-        for work in (self._loader.run, self._build, self._ask):
+        for work in self._loops():
             loop.create_task(work())
         with patch("time.clock_gettime", lambda _: loop.time()):
             world.run(publishes_s[-1] + 60)
@@ -114,14 +123,52 @@ class _Worker:
             try:
                 with await self._dispatcher.admit() as turn:
                     turn.on_cut = cut.set
-                    await cut.wait()
-                    self.cut_s[turn.load.version] = self.world.now_s
+                    with contextlib.suppress(TimeoutError):
+                        await asyncio.wait_for(cut.wait(), self._rollout_s())
+                        self.cut_s[turn.load.version] = self.world.now_s
             except Stale:
                 await asyncio.sleep(1)
+
+    def _rollout_s(self) -> float | None:
+        return None
 
 
 class _SingleWorker(_Worker):
     buffers_kind = SingleBuffer
+
+
+class _Host(_SingleWorker):
+    """It has an engine for each of `loads_s`, and serves a version once the first has loaded it.
+    With `rollouts_end`, the engines' drains end at different times."""
+
+    def __init__(
+        self, folder: Path, loads_s: Sequence[float], build_s: float, rollouts_end: bool
+    ) -> None:
+        self._loads_s, self._rollouts_end, self._rng = loads_s, rollouts_end, random.Random(1)
+        super().__init__(folder, 0, build_s, maps_buffer=False)
+        self.changes = self._buffers.changes
+
+    def _engines(self) -> list[Any]:
+        return [
+            SimpleNamespace(maps_buffer=False, holds=self.holds, load=partial(self._load_in, it))
+            for it in self._loads_s
+        ]
+
+    def _loops(self) -> list[Callable[[], Coroutine[Any, Any, None]]]:
+        loaders = self._dispatcher.loaders
+        return [*(it.run for it in loaders), self._build, self._share, *[self._ask] * len(loaders)]
+
+    async def _load_in(self, load_s: float, load: Load) -> None:
+        await asyncio.sleep(load_s)
+        await load.until_written()
+        self.served_s.setdefault(load.version, self.world.now_s)
+
+    async def _share(self) -> None:
+        while True:
+            await self._dispatcher.sharing.look()
+
+    def _rollout_s(self) -> float | None:
+        return self._rng.uniform(1, 20) if self._rollouts_end else None
 
 
 class _BusyWorker(_Worker):
@@ -193,6 +240,26 @@ def test_the_30_seconds_hold_with_slow_builds_and_a_quick_trainer(
 def test_the_30_seconds_hold_with_one_buffer(tmp_path: Path, load_s: float, build_s: float) -> None:
     worker = _SingleWorker(tmp_path, load_s, build_s, maps_buffer=False)
     if (waited_s := worker.longest_wait_s(_random_publishes_s())) > 30:
+        raise TimeoutError(f"a version waited {waited_s:.0f} s")
+
+
+@pytest.mark.parametrize("loads_s", [(9, 9, 9), (9, 9, 200)], ids=["all sound", "one hangs"])
+def test_the_30_seconds_hold_with_several_engines_while_a_load_and_a_build_take_12(
+    tmp_path: Path, loads_s: Sequence[float]
+) -> None:
+    host = _Host(tmp_path, loads_s, build_s=3, rollouts_end=True)
+    assert host.longest_wait_s(_random_publishes_s()[:60]) <= 30
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="T23: a load holds the only buffer")
+@pytest.mark.parametrize("case", ["several engines", "dense deltas"])
+def test_the_30_seconds_hold_with_one_buffer_as_with_two(tmp_path: Path, case: str) -> None:
+    if case == "several engines":
+        worker: _Worker = _Host(tmp_path, [14.8] * 3, build_s=0.1, rollouts_end=False)
+    else:
+        worker = _SingleWorker(tmp_path, load_s=14.8, build_s=0.1, maps_buffer=False)
+        vars(worker._buffers).update(is_head_sparse=lambda: False)
+    if (waited_s := worker.longest_wait_s(_random_publishes_s()[:60])) > 30:
         raise TimeoutError(f"a version waited {waited_s:.0f} s")
 
 

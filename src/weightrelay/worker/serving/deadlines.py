@@ -11,6 +11,7 @@ _MOST_DUE = 7  # versions that can be in time at once, with commits 5 s apart
 # If no version seems due. One may come, and the last load's time may have included a start.
 _LONGEST_CUT_S = 8.0
 _LEAST_CATCH_UP_S = 1.0
+_BUILD_SLACK_S = 2.0  # for hearing of a version late, and for a slower build than the last
 # Of the time until a load must begin, what each wait before it may take. The rest is for the next
 # wait, for hearing of a version late, and for a load that is slower than the last.
 _DRAIN_SHARE, _CUT_SHARE, _CATCH_UP_SHARE = 0.3, 0.6, 0.9
@@ -66,16 +67,25 @@ class Deadlines:
         """
         if self._watcher.version <= coming or self.shares_buffer:
             return 0.0
-        since_s = self._watcher.timeline.since_s
-        build_s = (since_s(coming, "drain") or since_s(coming, "hear")) - since_s(coming, "build")
+        since_s, build_s = self._watcher.timeline.since_s, self._build_s(coming)
         needs_s = since_s(coming + 1, "hear") + build_s + 2 * self.load_s
         patience_s = min(self._drain_s, _CATCH_UP_SHARE * self._time_to_spare_s(coming))
         return patience_s if needs_s > _CATCH_UP_SHARE * _DUE_S and build_s < patience_s else 0.0
+
+    def is_build_due(self) -> bool:
+        """Returns whether the next build must begin now, for this engine to load it in time."""
+        spare_s = self._time_to_spare_s(self._watcher.version)
+        return spare_s < self._build_s(self.version) + _BUILD_SLACK_S
 
     def cut_s(self) -> float:
         """Returns how long the engine may take to answer the requests that are cut now."""
         spare_s = self._time_to_spare_s(self._watcher.version)
         return max(LEAST_CUT_S, min(_CUT_SHARE * spare_s, _LONGEST_CUT_S))
+
+    def _build_s(self, version: int) -> float:
+        """Returns how long that version's build took, once it had the buffer."""
+        since_s = self._watcher.timeline.since_s
+        return (since_s(version, "drain") or since_s(version, "hear")) - since_s(version, "build")
 
     def _time_to_spare_s(self, newest: int) -> float:
         """Returns the time until a load must begin, for the oldest version that can still be in

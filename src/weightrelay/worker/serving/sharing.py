@@ -2,9 +2,10 @@
 
 Each engine pins the buffer from its check of a version until its load has ended, and the next
 version can't be written meanwhile. An engine is *late* once another has been done with the buffer's
-version for longer than a drain and a cut take, or at once if one more commit would make that other
-engine stale. A late engine keeps its pin until the next version is committed, and then gives way.
-So does one that has failed to load this version before. See journal/several-engines.md.
+version for longer than a drain and a cut take. It is late sooner if one more commit would make that
+other engine stale, or if the next version would miss its 30 s there. A late engine keeps its pin
+until the next version is committed, and then gives way. So does one that has failed to load this
+version before. See journal/several-engines.md.
 """
 
 import asyncio
@@ -37,10 +38,13 @@ class Sharing:
             loader.patching.of_host = [it.patching for it in loaders]
 
     def is_late(self, loader: Loader) -> bool:
+        return loader.done_at_s == math.inf and any(map(self._has_waited_enough, self._loaders))
+
+    def _has_waited_enough(self, loader: Loader) -> bool:
+        waited_s = now_s() - loader.done_at_s - _SPREAD * loader.deadlines.load_s
         is_urgent = self._watcher.version - self._buffers.version >= MAX_BEHIND
-        due_s = now_s() - (0 if is_urgent else self._grace_s)
-        return loader.done_at_s == math.inf and any(
-            it.done_at_s + _SPREAD * it.deadlines.load_s <= due_s for it in self._loaders
+        return waited_s >= self._grace_s or (
+            waited_s >= 0 and (is_urgent or loader.deadlines.is_build_due())
         )
 
     async def look(self) -> None:
