@@ -21,6 +21,7 @@ from tests.audit import (  # noqa: F401 (they add scenarios)
     doctored,
     incidents,
     machines,
+    patches,
     replicas,
     starts,
     swaps,

@@ -26,7 +26,7 @@ relay_crash quick small keyframes -"""
 _DOCUMENTS = """unserved numbered fenced publishable no_hang submit resumes export repaired rollback restore bad_log fresh_start
 available catch_up pins quiet_link copies bad_peer nothing_old disk two_buffers no_space memory_rot disk_rot layout masters files ranks - minimum gateway segments - engine_fails
 alive drain status doors - rotation - moved - bucket link_limit joining patch - - - - - - - - quantized
-restarts no_orphans rejoins own_keys kept one_version named relay_export missing takeover"""
+restarts no_orphans rejoins own_keys kept one_version named relay_export missing takeover several"""
 _REPLICAS = "together waits returns like_one - - -"
 _STARTS = "takes_up spoiled orphaned checkpoint wrong_start from_file cold"
 _ENGINES = "spans goes_on short outlives waves routes"
@@ -1299,6 +1299,12 @@ class Checker(History):
                 f"after its engine was {f['engine']}",
             )
 
+    def check_several(self):
+        for e in self.of["ailed"]:
+            kept = "exact unmixed tagged forward behind available timely"
+            found = self.breaches(kept, e["t0"], e["t"], who=[e["w"]])
+            self.expect_none("several", found, e["t0"], e["w"], f"beside an engine's {e['how']}")
+
     def check_moves(self):
         for e in self.of["moved"]:
             self.expect_none(
@@ -1677,9 +1683,13 @@ class Checker(History):
 
     def check_short(self):
         for e, cut in self.short_in_drains():
+            # Another of the host's engines may have the new version already (D68).
+            may_be_newer = self.meta.get("servers") and e.get("tag", 0) > cut["tag"]
             self.expect(
                 "short",
-                e.get("finished") and e["tag"] == cut["tag"] and e["t"] - e["t0"] < 2,
+                e.get("finished")
+                and (e["tag"] == cut["tag"] or may_be_newer)
+                and e["t"] - e["t0"] < 2,
                 e["t0"],
                 e["w"],
                 f"in the drain of {cut['tag']}, a short request got {e.get('tag') or e['why']} after {e['t'] - e['t0']:.1f} s",
@@ -1695,7 +1705,7 @@ class Checker(History):
             self.expect_none(
                 "outlives", self.breaches(rest, e["t0"], who=[e["w"]]), *at, "after its restart"
             )
-        for f in (f for f in self.faults if "server" in f):
+        for f in (f for f in self.faults if "server" in f and not self.meta.get("servers")):
             worker = f["node"]
             found = self.breaches(rest, f["t"], who=[worker])
             self.expect_none("outlives", found, f["t"], worker, f"after its server's {f['server']}")

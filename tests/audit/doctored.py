@@ -304,6 +304,13 @@ def _(h):
     return changed(e, code=200)
 
 
+@lie("several")
+def _(h):
+    ailed = h.of["ailed"][-1]
+    e = rollout(h, lambda e: e["w"] == ailed["w"] and e["t"] < ailed["t"])
+    return changed(e, code=503, why="an engine has failed")
+
+
 @lie("link_limit")
 def _(h):
     return lambda e: (

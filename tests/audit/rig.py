@@ -93,6 +93,7 @@ class Rig:
         speed=1,
         engine=False,
         attach=False,
+        servers=0,
         long_rollouts=True,
         pinned_every=1,
         own_disks=False,
@@ -116,6 +117,7 @@ class Rig:
             key: value(self.size) if callable(value) else value
             for key, value in (settings or {}).items()
         }
+        self.servers = servers
         self.has_readers, kind = attach or not engine, "standin" if engine is True else engine
         self.net = Namespaces(self.rate, ROUND_TRIPS_S)
         self.c = (partial(Lab, settings=self.settings) if lab else LocalCluster)(
@@ -124,7 +126,9 @@ class Rig:
             workers,
             Settings(**self.settings),
             self.net,
-            engine=EngineSettings(kind, allow_attach=attach) if engine else None,
+            engine=EngineSettings(kind, allow_attach=attach, servers=[{}] * servers)
+            if engine
+            else None,
             bucket="local" if bucket else None,
         )
         self.c.hosts["trainer-2"] = Host("trainer-2", "trainer")
@@ -184,6 +188,7 @@ class Rig:
             size=self.size,
             nic=self.rate * NIC_OVER_LINK,
             engine=bool(self.engine),
+            servers=self.servers,
             settings=self.settings,
             hosts={h.name: [h.role, h.region] for h in self.c.hosts.values()},
         )
