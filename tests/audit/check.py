@@ -1648,6 +1648,10 @@ class Checker(History):
                 )
                 and not any(self.had(worker, a) < it <= v["tag"] for it in unlike)
                 and not self.faults_in(a - LEASE_S, b)
+                # An engine that hangs is a fault too, which may keep the buffer for 13 s.
+                and not any(
+                    e["w"] == worker and e["t0"] < b and a < e["t"] for e in self.of["ailed"]
+                )
             ):
                 took = self.got(worker, v["tag"]) - a
                 self.expect(

@@ -30,7 +30,7 @@ async def last_load(r, worker):
     return (await thread(r.c.status, worker))["last_load"]
 
 
-@scenario(210, **PATCHING)
+@scenario(150, **PATCHING)
 async def patches(r):
     """An engine dies in mid-patch, a worker is killed there, and one's buffer rots. Then come NaNs and a rollback, a dense step, and versions that a worker skips."""
 

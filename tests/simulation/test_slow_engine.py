@@ -323,6 +323,25 @@ def test_the_30_seconds_hold_in_the_second_wave_of_restarts(tmp_path: Path) -> N
         raise TimeoutError(f"it waited {waited_s:.0f} s")
 
 
+@pytest.mark.xfail(strict=True, raises=Stale, reason="T45: the next version takes its buffer")
+def test_readers_keep_the_engines_version_while_it_waits_for_its_wave(tmp_path: Path) -> None:
+    class Waiting(_Worker):
+        def would_restart(self) -> bool:
+            return True
+
+        async def _ask(self) -> None:
+            await asyncio.sleep(80)
+            offered.append(self._buffers.fallback)
+
+    offered: list[object] = []
+    worker = Waiting(tmp_path, load_s=18, build_s=0.1, maps_buffer=False)
+    vars(worker._loader._replica).update(may_restart=AsyncMock(return_value=False))
+    worker.longest_wait_s([60, 72])
+    assert list(worker.served_s) == [1]
+    if offered == [None]:
+        raise Stale("a pin would be refused")
+
+
 @pytest.mark.parametrize("load_s", [0.5, 5, 10])
 def test_the_30_seconds_hold_however_long_the_replies_of_a_cut_take(
     tmp_path: Path, load_s: float
