@@ -66,6 +66,19 @@ def as_masters(arrays):
     return state | {"tied": state["embed"]}, {"router": None, "*": torch.bfloat16}
 
 
+def stream_of(arrays, rank, count, is_replicated):
+    """Gives whole tensors slowly, as an exporter does, and overwrites each once the next is asked for."""
+
+    def export():
+        for number, name in enumerate(sorted(arrays, key=lambda name: name[::-1])):
+            time.sleep(1.5 / len(arrays))
+            if is_replicated or number % count == rank:
+                yield name, (copy := arrays[name].copy())
+                copy.reshape(-1).view(np.uint8)[:] ^= 0xA5
+
+    return weightrelay.Replicated(export()) if is_replicated else export()
+
+
 def trainer(record, config, host, seed, size, rank="0", count="1"):
     """Takes one JSON order a line, and gives one answer a line.
 
@@ -100,7 +113,10 @@ def trainer(record, config, host, seed, size, rank="0", count="1"):
                 for key, t in model.as_trained().items()
             }
             form = {"quantize": "fp8_block"} if model.unquantized else {}
-            arrays = {key: shard(array, rank, count) for key, array in arrays.items()}
+            whole, arrays = (
+                arrays,
+                {key: shard(array, rank, count) for key, array in arrays.items()},
+            )
         elif order["do"] == "resume":
             if order["spoiled"] == "one bit":
                 mine["embed"][12345] ^= 1
@@ -132,6 +148,8 @@ def trainer(record, config, host, seed, size, rank="0", count="1"):
                 mine[next(iter(model.unquantized))].view(np.uint16)[-1] = 0x7F80
             if options.pop("masters", False):
                 given, options["dtype"] = as_masters(arrays)
+            if stream := options.pop("stream", None):
+                given = stream_of(whole, rank, count, stream == "replicated")
             if "files" in options:
                 options["files"] = {key: text.encode() for key, text in options["files"].items()}
             try:

@@ -406,7 +406,7 @@ async def hostile_clients(r):
     await hostile_clients_of(r, "/rollout")
 
 
-@scenario(150, regions=1, workers=4, megabytes=14, speed=2, engine=True)
+@scenario(150, regions=1, workers=4, megabytes=14, speed=2, engine=True, attach=True)
 async def hostile_gateway(r):
     """The same, through the gateway."""
     await hostile_clients_of(r, "/v1/completions")

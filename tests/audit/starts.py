@@ -213,3 +213,19 @@ async def checkpoints(r):
     await r.publish("add")
     await resume(2)
     await r.export(r.head)
+
+
+@scenario(120, **SMALL, workers=5)
+async def bulk_joins(r):
+    """New hosts copy the weights from their peers. In mid-copy a donor freezes, one dies and one rots, and versions go on."""
+    async with r.training(every=7):
+        for _ in range(2):
+            first, second, frozen, killed, rotten = r.rng.sample(r.workers(), 5)
+            await heal(*await together(r.kill(first, "empty"), r.kill(second, "empty")))
+            await together(
+                after(r, 0.5, 4, lambda: r.hold(r.freeze(frozen), 10, 20)),
+                after(r, 0.5, 4, lambda: r.hold(r.kill(killed), 2, 10)),
+                after(r, 0, 2, lambda: r.rot_memory(rotten)),
+            )
+            await r.settle()
+            await sleep(20)

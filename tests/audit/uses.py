@@ -305,3 +305,25 @@ async def guests(r):
         r.log("stranger", node=node, kept=before == await thread(r._pieces_on, node), **ended)
         await down.heal()
         await r.cli("wait", "--timeout", 100)
+
+
+@scenario(190, regions=1, workers=2, megabytes=28, speed=4)
+async def streams(r):
+    """Trainers of one to three ranks publish streams of tensors. In mid-stream a store fails, a rank freezes, and one dies."""
+
+    def publish(kind="step", fault=None, **options):
+        meanwhile = fault and (lambda: after(r, 0.2, 1.3, fault))
+        return r.publish(kind, at=r.called + 6, stream=stream, meanwhile=meanwhile, **options)
+
+    for ranks, stream in [(1, "own"), (3, "own"), (2, "replicated")]:  # noqa: B007
+        await r.kill_trainer()
+        await r.new_trainer(ranks=ranks)
+        await publish()
+        await publish("add", lambda: r.hold(r.kill(r.rng.choice(STORES)), 2, 5))
+        await publish("experts", lambda: r.hold(r.strike_rank(ranks - 1, "freeze"), 3, 8))
+        await publish("reshape", new_layout=True)
+        await publish(fault=lambda: r.hold(r.strike_rank(ranks - 1, "kill"), 0))
+    await r.kill_trainer()
+    await r.new_trainer()
+    await r.versions(1)
+    await r.export(r.head)
