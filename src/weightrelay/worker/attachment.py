@@ -392,7 +392,7 @@ class Attachment:
                 on_failure.pop_all()
             return link
 
-        return Loader(connect, lambda version: self.pin(version=version))
+        return Loader(connect, lambda version: self.pin(version=version), self._timeout_s)
 
     def _borrow(self, grant: Grant, lent: set[Path]) -> Path:
         """The pin's folder (see `loans`), which is noted in `lent`."""

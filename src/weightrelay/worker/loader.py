@@ -40,8 +40,9 @@ class Loader(Generic[W]):
         self,
         connect: Callable[[], socket.socket],
         pin: Callable[[int | None], AbstractContextManager[W]],
+        timeout_s: float,
     ) -> None:
-        self._connect, self._pin = connect, pin
+        self._connect, self._pin, self._timeout_s = connect, pin, timeout_s
         self._link: socket.socket | None = None
         self._lock = threading.Lock()
         self._serving, self._is_loading = Serving(), False
@@ -121,7 +122,7 @@ class Loader(Generic[W]):
             select.select([], [], [], _POLL_S)
 
     def _tell(self, *, asks_to_serve: bool = False, is_leaving: bool = False) -> Advice:
-        with self._lock:
+        with self._turn():
             told = replace(self._serving, asks_to_serve=asks_to_serve, is_leaving=is_leaving)
             try:
                 link = self._link = self._link or self._connect()
@@ -132,6 +133,17 @@ class Loader(Generic[W]):
                 if isinstance(error, OSError | UnicodeError | msgspec.DecodeError):
                     raise Stale(f"the worker is not answering on this host ({error})") from None
                 raise
+
+    @contextlib.contextmanager
+    def _turn(self) -> Iterator[None]:
+        """Limits the wait for the connection, or a frozen worker would cost each thread the
+        timeouts of all the threads before it."""
+        if not (lock := self._lock).acquire(timeout=self._timeout_s):
+            raise Stale("the worker is not answering on this host (other threads are waiting)")
+        try:
+            yield
+        finally:
+            lock.release()
 
     def _hang_up(self) -> None:
         if link := self._link:
