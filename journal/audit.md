@@ -402,6 +402,40 @@ The checker also flagged one `FencedMidway` under D4 and D5, since it compares t
 The scripts that first showed the known bugs ran at 0a79f4e6. Of the latest 64, 62 behaved, and two failed by themselves and prove nothing. One lacks the keys that a replica now needs, and the other's worker never listened.
 An older script, about SGLang's rounding of a router's bias, fails by itself too, as it does at 573ce650: its server stops answering at the first load. We did not trace why.
 
+## Run 48, at 35b72c0f
+
+All 86 scenarios ran on one commit, with seed 191367, 7 at once on a shared machine, in 31 minutes. It was the first whole run with packs and one buffer. There were 818 faults, 1,473 publishes, 83,300 rollouts and 12,183 pins.
+**It lost no version, and gave no wrong bits, wrong tag or step back.** Of the 89 promises that it exercised, 83 held, six were broken, and none was unsure. All 89 lies were caught, and no scenario failed by itself.
+B19, D30, D34, D40, D42, D44, D49 to D56 and R5 to R7 are left to other tests.
+
+| Scenario | Promises | What happened | At fault |
+|---|---|---|---|
+| `bucket_upheavals` | B13, 1 case | After a cut, a keyframe from the trainer crossed beside the one compacted from it, at 1.87 copies. | The relay, [now fixed](bugs/x-two-keyframes-after-a-cut.md) |
+| `hostile_gateway` | D36, 1 case | The rig's reader died, since the scenario ordered pins on workers with one buffer. | The rig. The scenario has two buffers again. |
+| `slow_relay` | B13, 4 cases | Three deltas cost 1.25 to 1.48 copies beside a relay that crawled both ways. One cost 1.60 beside a relay that only sent at a crawl, and had wrongly taken itself to have recovered. | The relay: [T42](bugs/t42-a-slow-relay-s-pieces.md), open |
+| `restart_waves` | B8, 9 cases | The second wave served after up to 40.5 s. | [T45](bugs/t45-waves.md), open |
+| `waves_beside_parted_relays` | B8, 7 cases; D14, 10 | The same, after 38.7 s. The second wave also refused pins, once another version had taken its buffer. | T45, open |
+| `cold_region` | B8, 10 cases; D15 and U7, 1 each | One worker served just after its 90 s. A version that was published 35 s into the start took 55 s. | [The link's limit](bugs/t44-cold-region.md#what-no-fix-can-remove) |
+| `cold_region_in_faults` | B8 and D15, 4 cases each; U7, 1 | The region served after 93 s, while a store, a relay and two workers failed. A version that was published 12 s into the start took 81 s. | The same |
+
+## Runs 49 to 53: patches, several engines, streams and bulk joins
+
+Run 48 had packs throughout, one buffer in the scenarios whose engine takes a copy, and a bulk join wherever a host started empty. But no engine in it took a patch, no worker had several engines, and no trainer published a stream.
+Four scenarios now do those things, and strike donors in mid-copy. D68 has a check and a lie. These runs had two cores, and the package of 35b72c0f with, from run 51, the fixes of that day.
+
+| Run | Seed | Scenarios | Counts | Broken |
+|---|---|---|---|---|
+| 49 | 577636 | `patches` | 7, 14, 708, 0 | none |
+| 50 | 597000 | `several_engines` | 6, 23, 1,116, 0 | E3, 28 cases |
+| 51 | 738111 | both | 13, 38, 1,858, 0 | E2, 1 case |
+| 52 | 693205 | `streams`, `bulk_joins` | 23, 36, 1,868, 374 | none |
+| 53 | 191367 | `hostile_gateway`, `slow_relay` | 5, 41, 3,057, 607 | B13, 1 case in `slow_relay`: 1.57 copies beside the relay that only sent at a crawl |
+
+Both breaches came of checks that knew only one engine. Each change applies only to records with several, so no older scenario is judged otherwise.
+
+- In run 50, short requests got the new version at once, from an engine that had no rollout to drain. D68 requires that, so E3 now says so. They must still finish within 2 s.
+- In run 51, a frozen engine kept the buffer, as it may for 13 s, and a version took 9.4 s. E2's check of a prompt swap applies only where no fault was, and it now counts that engine as one. The same record then held.
+
 ## How long it takes
 
 In seconds, with the cluster's start: 204 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.

@@ -68,7 +68,7 @@ Skipping gives up a version that was ready, so it is kept to the cases where lit
 | The engine would lose its patch. | An engine that takes patches never skips one. Its loads are quick. |
 | The newer version's pieces may be slow. | Only sparse deltas are skipped to. They are proved before the buffer is written, so the older version is still there when the wait ends. |
 | The newer version may be unfit. | The door opens again, and the engine serves on. The older version is lost then, which a second buffer would have kept. |
-| Other engines may be loading the older version. | A host with several engines doesn't skip, so there a load and a build must still fit in 12 s. |
+| Other engines may be loading the older version. | A host with several engines doesn't skip, so there a load and a build must still fit in 12 s. [Skipping was tried there](several-engines.md#a-slow-engine-made-versions-late), and gained little. |
 
 On real processes, with loads of 13 s and versions 5.5 and 8 s apart, the second version waited 17.4 s in place of 32.6. The first try did nothing there, although the simulation passed.
 The time since a stage that had not ended came from two readings of the clock, so it was a tiny negative number and not 0. For the same reason, every real drain on one buffer had been counted as if a load had held up its build.

@@ -46,6 +46,28 @@ The first rule counted only a sound engine as done. Five stops followed, each no
 
 The tier catches a void load that counts, and a late engine that keeps the buffer. In 30 runs it did not catch a request that goes to an engine behind the others, which `test_several_engines.py` does.
 
+## A slow engine made versions late
+
+The manual promises the 30 s on several engines if a load and a build fit in 12 s, but no test had several engines whose loads were slow. `tests/simulation/test_slow_engine.py` now has.
+Beside one engine that hung in its loads, a version waited up to 45 s. The hung engine kept the buffer for its 13 s, and the sound ones then had no time left to build and load.
+
+So an engine is now also late once the next build must begin, for another engine to load that version in time. These are the longest waits of 150 versions, 5 to 35 s apart, on virtual time, with two seeds.
+
+| Loads of three engines, s | Build, s | Before | Skipping alone | **The new rule alone** | Both |
+|---|---|---|---|---|---|
+| 11, 11, 200 | 1 | 35.6, 36.1 | 35.6, 36.1 | 28.2, 28.7 | 28.2, 28.7 |
+| 9, 9, 200 | 3 | 33.6, 39.4 | | | 28.2, 28.7 |
+| 7, 7, 200 | 4 | 32.6, 45.5 | | | 28.2, 28.7 |
+| 9, 9, 9 | 3 | 27.5, 27.9 | | | 27.5, 27.9 |
+| 13, 13, 13 | 1 | 31.7, 36.5 | 31.7, 33.5 | 30.7, 30.4 | 30.1, 29.8 |
+| 14.8, 14.8, 14.8 | 0.1 | 33.8, 39.0 | | | 33.5, 42.0 |
+
+Within the promise, no more loads were voided than before. With loads of 13 s, 47 were in place of 14, and each of those keeps a sound engine out until its next load.
+
+We also let each engine [skip to a newer version](one-copy.md#what-it-costs) unless another was already loading, as a lone engine does. We expected that to restore the 15 s that two buffers allow, but it was not kept.
+An idle engine begins its load up to 10 s before a busy one, so the engines seldom reach the choice together. The limit of 12 s therefore stays, and so does that for dense deltas, which overwrite the only whole version before all their pieces have come.
+`test_the_30_seconds_hold_with_one_buffer_as_with_two` has both as expected failures.
+
 ## What it costs
 
 `python -m benchmarks.one_copy --size-gb 0.5 --engines N` ran once each on a busy VM, with engines that only watch. The worker's peak was 1.15 models and 0.20 GB, with one engine and with four, at every density.

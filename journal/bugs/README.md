@@ -465,3 +465,5 @@
 - [x-a-smaller-model-killed-a-child](x-a-smaller-model-killed-a-child.md): A smaller model killed a forked child
 - [x-the-trial-s-stand-ins](x-the-trial-s-stand-ins.md): The trial's stand-ins hid temperatures, and refused sound code
 - [x-a-slow-nic-filled-with-copies](x-a-slow-nic-filled-with-copies.md): A worker's slow NIC filled with second copies
+- [x-two-keyframes-after-a-cut](x-two-keyframes-after-a-cut.md): Two keyframes crossed after a cut
+- [x-a-shared-loader](x-a-shared-loader.md): A loader's one connection was shared by processes and threads

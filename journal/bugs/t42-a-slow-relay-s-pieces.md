@@ -60,3 +60,7 @@ On real processes that broke B13 in one run of two, with 1.2 and 1.3 copies. `te
 
 That test once passed by chance, after the log's messages had changed and so had the simulated schedule. Seeds 1 to 8 wasted 2.5 to 6.6 s at cd62d906, and 1.3 to 5.5 s afterwards, where 3 are allowed.
 The bug showed in six and in five of them. The test now requires the same limit of all eight.
+
+**A relay that only sends at a crawl can come back too early.** The audit showed it in [runs 48 and 53](../audit.md#run-48-at-35b72c0f), where one delta each cost 1.60 and 1.57 copies. A trace of the second showed that the rule for a starved relay had ended its yielding.
+The relay was still sending 14 kB/s, but bytes that wait for its sibling or for only one worker are not a backlog. It then took its share of the next delta, and gave that up again.
+No fix was tried, since a stricter rule could keep a recovered relay out, which once cost over 60 s. `test_a_relay_that_still_sends_at_a_crawl_goes_on_yielding` has the rule alone as an expected failure.

@@ -7,4 +7,6 @@
 **No fix was built.** For starts of 15 to 30 s the 30 s should come first: the second wave would stop waiting once only a drain and its own last start still fit. That needs an engine to say how long a start takes.
 The first load doesn't tell, since most of that start may have run ahead, while the weights arrived. A guess that is too low would stop all of a region's engines for minutes.
 
+**The second wave also refuses pins,** which breaks D14. Readers get the engine's version only until a later one needs its buffer. `test_readers_keep_the_engines_version_while_it_waits_for_its_wave` expects that.
+
 A server that the user starts can't be restarted by its worker at all (J45).

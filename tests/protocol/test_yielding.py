@@ -63,6 +63,19 @@ def test_or_until_its_sibling_starves_it(share: float, yields: bool) -> None:
     assert relay.yielding.is_on == yields
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T42: it takes itself to be starved")
+def test_a_relay_that_still_sends_at_a_crawl_goes_on_yielding() -> None:
+    """It seems hungry, since bytes that wait for only one subscriber are not a backlog."""
+    relay = Relay()
+    relay.download(500_000)
+    relay.send(3, 50_000)
+    for tick in range(round(2 * TIMING.stall_s / TIMING.tick_s)):
+        relay.send(TIMING.tick_s, 50_000)
+        received_bytes = round(tick * TIMING.tick_s * 0.1 * LINK_BYTES_PER_S)
+        relay.yielding.note_hunger(True, received_bytes, LINK_BYTES_PER_S)
+    assert relay.yielding.is_on
+
+
 def test_a_relay_that_runs_only_in_bursts_yields_until_it_runs_steadily() -> None:
     relay, yielded = Relay(), []
     for pause_s in (0, 2, 2, 2, 0):

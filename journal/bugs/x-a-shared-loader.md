@@ -1,0 +1,13 @@
+# A loader's one connection was shared by processes and threads
+
+**Found by** an independent test of `Attachment.loader`.
+
+**How it showed.** Two children that were forked after the first load admitted 107 of 3,353 rollouts while their worker was cut off. And beside a frozen worker, six threads that called `check()` were refused after one to six timeouts.
+
+**Cause.** The children shared their parent's socket, so a check could take the answer to another process's poll, which never has a refusal. Threads queued for that socket with no limit.
+
+**Fix.** A forked child closes the socket that it has inherited, and makes its own. A thread waits for its turn for one timeout at most. The same scripts then admitted none of 4,563, and refused all six after one timeout.
+
+**Tests.** `tests/worker/test_shared_loader.py`.
+
+**Cost.** A check can still take two timeouts, one for its turn and one for the answer.
