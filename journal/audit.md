@@ -404,7 +404,7 @@ An older script, about SGLang's rounding of a router's bias, fails by itself too
 
 ## Run 48, at 35b72c0f
 
-All 86 scenarios ran on one commit, with seed 191367, 7 at once on a shared machine, in 31 minutes. It was the first whole run with packs and one buffer. There were 818 faults, 1,473 publishes, 83,300 rollouts and 12,183 pins.
+All 86 scenarios ran on one commit, with seed 191367, 7 at once on a shared machine, in 31 minutes. It was the first whole run with packs and patches. There were 818 faults, 1,473 publishes, 83,300 rollouts and 12,183 pins.
 **It lost no version, and gave no wrong bits, wrong tag or step back.** Of the 89 promises that it exercised, 83 held, six were broken, and none was unsure. All 89 lies were caught, and no scenario failed by itself.
 B19, D30, D34, D40, D42, D44, D49 to D56 and R5 to R7 are left to other tests.
 
@@ -420,8 +420,8 @@ B19, D30, D34, D40, D42, D44, D49 to D56 and R5 to R7 are left to other tests.
 
 ## Runs 49 to 53: patches, several engines, streams and bulk joins
 
-Run 48 had packs throughout, one buffer in the scenarios whose engine takes a copy, and a bulk join wherever a host started empty. But no engine in it took a patch, no worker had several engines, and no trainer published a stream.
-Four scenarios now do those things, and strike donors in mid-copy. D68 has a check and a lie. These runs had two cores, and the package of 35b72c0f with, from run 51, the fixes of that day.
+Run 48 had packs throughout, one buffer in the scenarios whose engine takes a copy, and a bulk join wherever a host started empty. The stand-in engine was offered patches, but it hashes the result and would hide a wrong one by a full load, and nothing struck it in mid-patch. No worker had several engines, and no trainer published a stream.
+Four scenarios now cover those cases, and strike donors in mid-copy. D68 has a check and a lie. These runs had two or three cores. Runs 49 and 50 had nearly the package of 35b72c0f, and the later ones had the relay's fix too.
 
 | Run | Seed | Scenarios | Counts | Broken |
 |---|---|---|---|---|
