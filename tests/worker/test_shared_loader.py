@@ -1,4 +1,4 @@
-"""A loader that processes or threads share, beside a stand-in for the worker's end of the socket."""
+"""A loader that processes or threads share, beside a stand-in for the worker's socket."""
 
 import os
 import socket
