@@ -1,10 +1,12 @@
-"""What a relay fetches: the version that is being published, the deltas, and a keyframe.
+"""This module decides what a relay fetches: the pending version, the deltas, and a keyframe.
 
-Only what is new crosses the link unasked. The region's workers may well hold the rest, and they
-give it to new workers themselves. So that is compacted here or copied from another relay, or else
-left until a stalled worker says that it needs it. A version that another relay held whole before
-it failed is not new either, since that relay has given it to the workers. Nor is one that another
-relay has brought in and doesn't pass on to this one, unless a worker is waiting for it.
+Only a *new* version crosses the link without a worker's request. The region's workers probably hold
+the older versions, and supply new workers themselves. So the relay gets an old version by
+compacting, or by copying from another relay, or else waits until a stalled worker asks for it.
+
+A version doesn't count as new if another relay held all of it before failing, since that relay has
+given it to the workers. Nor does a version that another relay has downloaded and doesn't pass on to
+this relay, unless a worker is waiting for it.
 """
 
 import contextlib
@@ -48,13 +50,14 @@ from weightrelay.transfer.assembler import Assembler
 from weightrelay.transfer.ended_chain import EndedChain
 from weightrelay.transfer.fetcher import LeftToRegion
 
-# Pieces that are awaited at once. Nearly all of them wait in the scheduler, at little cost.
+# This many pieces are awaited at once. Nearly all of them wait in the scheduler, at little cost.
 _WIDTH = 2048
-# A keyframe that no worker is waiting for has one piece on its way to each of two relays.
+# A keyframe that no worker is waiting for has only one piece in flight to each of two relays.
 _BACKGROUND_WIDTH = 2
 _REPAIR_WIDTH = 32
 _LOOK_AGAIN_S = 5.0
-# A worker may name any series, and while the link is down the log's chain can't refute it.
+# This bounds the fetches for workers. A worker may name any series, and while the link is down the
+# relay can't check the name against the log's chain.
 _MOST_FOR_WORKERS = 1024
 
 
@@ -74,19 +77,24 @@ class Prefetcher:
         self._assembler = assembler
         self._keyframes = OwnKeyframes(cache)
         self.add_lent: Callable[[LogState], LogState] = lambda state: state
-        # Each is fetched only once, or a full disk would send it over the link for ever.
+        # Each series is fetched only once, or a relay with a full disk would download it for ever.
         self._fetched: set[Series] = set()
-        self._pending_versions: list[Attempt] = []  # fetched as the stores announce them
-        self._dropped: set[Attempt] = set()  # those of them that the region turned out to have had
+        # These attempts are fetched as the stores announce their pieces.
+        self._pending_versions: list[Attempt] = []
+        # The region turned out to have had these pending versions already.
+        self._dropped: set[Attempt] = set()
         self._for_workers = SingleFlight[Series, None]()
-        self._from_trainer: Series | None = None  # the keyframe that it is fetching unasked
+        # The relay is fetching this keyframe of the trainer's without a worker's request.
+        self._from_trainer: Series | None = None
         self._rests = SingleFlight[Series, None]()
         self.oversized = OversizedKeyframes(watcher, cache, self._is_crossing, self._fetch_chain)
         self._chain_for_workers = SingleFlight[None, None]()
-        self._lost_version = 0  # the newest that another relay held whole when it failed
-        # The head when it last had all the deltas that it wants.
+        # This is the newest version that another relay held in full when it failed.
+        self._lost_version = 0
+        # This was the head when the relay last had all the deltas that it wants.
         self._caught_up: Entry | None = None
-        self._untried = {self._fetch_deltas, self._fetch_keyframe}  # to the end, since its start
+        # These jobs have not yet finished their first pass.
+        self._untried = {self._fetch_deltas, self._fetch_keyframe}
         stall_s = worker_timing(settings.min_publish_interval_s).stall_s
         self._ended = EndedChain(link.fetcher, cache.held, lambda: self._caught_up, stall_s)
 
@@ -103,11 +111,12 @@ class Prefetcher:
 
     @property
     def is_filling(self) -> bool:
-        """Whether it has yet to copy what the other relays had as it started."""
+        """Returns whether the relay is still copying what its siblings held when it started."""
         return self._watcher.state.head is not None and bool(self._untried)
 
     def kept_state(self) -> LogState:
-        """Without the chains that have ended, unless workers may still be on their way to one."""
+        """Returns the log state that describes what this relay keeps. It leaves out the chains that
+        have ended, unless workers may still be catching up to one."""
         state = self._watcher.state
         oldest = max(
             state.version - MAX_BEHIND, self._watcher.first_version + 1, self._ended.given_up_before
@@ -116,8 +125,11 @@ class Prefetcher:
         return self._keyframes.added_to(replace(state, ended=ended, keeps=(), spared=()))
 
     def fetch_pending_version(self, pending: PendingVersion) -> bool:
-        """Returns whether it is new. Every store tells a subscriber of its last pending version,
-        and only the log can show whether that was committed long ago."""
+        """Starts fetching a pending version, and returns whether the version is new.
+
+        Every store tells a new subscriber of its last pending version, and only the log can show
+        whether that version was committed long ago.
+        """
         attempt, series = pending.attempt, Series(pending.attempt)
         is_pending = self._watcher.has_read and may_commit(attempt, self._watcher.state)
         if attempt in self._pending_versions or not is_pending:
@@ -127,7 +139,9 @@ class Prefetcher:
             self._assembler.begin(pending)
         wanted = ALL_PIECES if attempt in self._assembler else ALL
         self._link.fetcher.prefetch(series, wanted & ~self._cache.held[series])
-        if self._watcher.is_current:  # Otherwise the region may have had it for a long time.
+        # If the relay's log state is outdated, the region may have had this version for a long
+        # time.
+        if self._watcher.is_current:
             self._link.place_standing_requests(series, pending.ranges)
         self._end_pending_versions()
         return True
@@ -149,16 +163,21 @@ class Prefetcher:
         return self.is_asked_for(keyframe) or (is_new and keyframe not in self._fetched)
 
     def fetch_the_rest(self, series: Series, needed: int) -> None:
-        """Workers have found all of a keyframe on their hosts but these pieces. So these cross
-        first, or alone if the keyframe is an old one. See journal/start-from-a-checkpoint.md."""
+        """Fetches the only pieces of a keyframe that workers did not find on their own hosts.
+
+        These pieces cross the link first. Of an old keyframe, no other pieces cross. See
+        journal/start-from-a-checkpoint.md.
+        """
         if any((it.entry.attempt, it.compacted) == series for it in self._watcher.state.keyframes):
             self._link.scheduler.preferred[series] |= needed
             self._rests.start(series, partial(self._fetch_preferred, series))
 
     def on_waiting_worker(self, waiting: Waiting) -> None:
-        """A lying relay can keep a worker from stalling. So if one has waited as long for a recent
-        delta, that is fetched although this relay had taken the region to have it. Once another
-        relay has proved unreliable, it is fetched at once."""
+        """Fetches a recent delta that a worker has long awaited, even if the region should have it.
+
+        The reason is that a lying relay can keep a worker from reporting a stall. Once another
+        relay has proved unreliable, the delta is fetched as soon as a worker waits for it.
+        """
         series, head = waiting.series, self._watcher.state.version
         self._link.note_waiting_worker(series)
         is_recent = not series.compacted and head - MAX_BEHIND <= series.version <= head
@@ -169,15 +188,18 @@ class Prefetcher:
             self.fetch_for_worker(series, 0)
 
     def is_for_workers(self, item: Item) -> bool:
-        """Other old pieces come slowly, for a compaction. A worker that was given those would
-        never stall, and so would never ask for the rest."""
+        """Returns whether an item that has arrived should be seeded to the workers.
+
+        Old pieces that arrive for a compaction are not seeded. They come slowly, and a worker that
+        was given them would never stall, and so would never ask for the rest.
+        """
         series, _ = locate(item)
         is_since_start = series.version > self._watcher.first_version
         is_wanted = self.is_asked_for(series) or series in self._rests or item in self.oversized
         return is_since_start or isinstance(item, Attempt) or is_wanted
 
     def is_asked_for(self, series: Series) -> bool:
-        """Whether it is being fetched because a worker has stalled for want of it."""
+        """Returns whether a series is being fetched because a worker has stalled without it."""
         return series in self._for_workers
 
     def _is_new(self, version: int) -> bool:
@@ -185,7 +207,7 @@ class Prefetcher:
 
     @property
     def _region_version(self) -> int:
-        """The newest that the workers have had from another relay, though this one has not."""
+        """Returns the newest version that the workers got from a sibling, and this relay lacks."""
         return max(self._lost_version, self._link.left_version)
 
     async def _on_change(
@@ -200,7 +222,7 @@ class Prefetcher:
                 self._untried.discard(work)
         await self._watcher.changes.until(lambda: self._watcher.state.is_after(state), again_s)
 
-    # Deltas.
+    # These methods fetch deltas.
 
     async def _fetch_deltas(self, state: LogState) -> None:
         while (due := self._ended.due(state)) is not state:
@@ -209,7 +231,7 @@ class Prefetcher:
         await self._catch_up(state)
 
     async def _catch_up(self, state: LogState) -> bool:
-        """Returns False if a keyframe has overtaken the deltas."""
+        """Fetches the deltas up to the head. Returns False if a keyframe has superseded them."""
         assert state.head is not None
         floor = self.kept_state().oldest_kept
         self._fetched = {series for series in self._fetched if series.version >= floor}
@@ -228,7 +250,7 @@ class Prefetcher:
         return True
 
     async def _copy_old(self, steps: list[Step]) -> list[Step]:
-        """Returns the others, which are new."""
+        """Copies the old steps from sibling relays, and returns the new steps."""
         lost = [step.manifest.version for step in steps if self._loss_of(step)()]
         self._lost_version = max([self._lost_version, *lost])
         new = []
@@ -243,7 +265,7 @@ class Prefetcher:
         return new
 
     async def _fetch_new(self, steps: list[Step]) -> bool:
-        """Returns False if it left off, because some are no longer new, or will be skipped."""
+        """Fetches new deltas. Returns False if some stop being new, or workers will skip them."""
         checks = list(map(self._loss_of, steps))
         await first_of(
             self._fetch(steps, _WIDTH),
@@ -253,19 +275,22 @@ class Prefetcher:
         return not (self._is_overtaken(steps) or any(map(self._is_unfetched, steps)))
 
     def _loss_of(self, step: Step) -> Callable[[], bool]:
-        """The condition that the region has had all of it, in a relay that has since failed."""
+        """Returns a test of whether a sibling has failed after the region got this whole step."""
         series = Series(step.manifest.attempt)
         pieces = bitmap_of(step.piece_chunks)
         return partial(self._link.was_held_by_failed_sibling, series, pieces)
 
     def _is_overtaken(self, steps: list[Step]) -> bool:
-        """By a keyframe that workers will skip to."""
+        """Returns whether workers will skip any of these steps and go to a later keyframe."""
         after = wanted_after(self._ended.due(self._watcher.state), self._caught_up)
         return any(step.manifest.version <= after for step in steps)
 
     async def _chain_after(self, version: int, head: Entry) -> list[Manifest]:
-        """Each manifest names the one before, which would cost a round trip for each version. So
-        all that the stores announce for those versions are fetched at once."""
+        """Returns the manifests of the versions after `version`, up to the head.
+
+        Each manifest names its base, and following those names would cost a round trip for each
+        version. So every manifest that the stores announce for those versions is fetched at once.
+        """
 
         async def fetch_ahead(attempt: Attempt) -> None:
             with contextlib.suppress(WeightRelayError):
@@ -279,7 +304,11 @@ class Prefetcher:
         return await manifests_after(self._cache, version, newest)
 
     async def _drop_old_pending_versions(self) -> None:
-        """A relay that wakes hears of what was pending meanwhile, before it has their manifests."""
+        """Stops fetching pending versions that a sibling relay delivered before it failed.
+
+        A relay that wakes from a pause hears of the versions that were pending meanwhile, before it
+        has their manifests.
+        """
 
         def old() -> list[Attempt]:
             announced, is_lost = (
@@ -296,8 +325,10 @@ class Prefetcher:
             self._link.fetcher.prefetch(Series(attempt), 0)
 
     def _end_pending_versions(self) -> None:
-        """Those that have arrived, that can no longer commit, or that workers will skip. And all
-        but the last few, since a trainer may begin any number of attempts that fail."""
+        """Forgets the pending versions that have arrived, can't commit, or will be skipped.
+
+        At most the last few are kept, since a trainer may begin any number of attempts that fail.
+        """
         state = self._watcher.state
         done = self._caught_up.version if self._caught_up else 0
         skipped = wanted_after(self._ended.due(state), self._caught_up) - 1 if state.head else 0
@@ -310,11 +341,12 @@ class Prefetcher:
                 self._assembler.give_up(attempt)
                 self._link.fetcher.prefetch(Series(attempt), 0)
 
-    # Keyframes.
+    # These methods keep a keyframe.
 
     async def _keep_a_keyframe(self) -> None:
         await self._watcher.changes.until(lambda: self._watcher.state.head)
-        await self._keyframes.find_last(self._watcher.state)  # before anything is deleted
+        # This must come before anything is deleted.
+        await self._keyframes.find_last(self._watcher.state)
         await gather_or_cancel(
             forever("get a keyframe", lambda: self._on_change(self._fetch_keyframe, _LOOK_AGAIN_S)),
             forever("collect garbage", lambda: self._on_change(self._collect)),
@@ -330,7 +362,7 @@ class Prefetcher:
             had_older = self.kept_state().floor < self._watcher.state.floor
             if Series(newest.entry.attempt, newest.compacted) in self._fetched:
                 self._keyframes.made()
-        if had_older:  # The next keyframe needs its room.
+        if had_older:  # The next keyframe needs the old one's disk space.
             await self._collect(state)
 
     async def _fetch_newest_keyframe(self, state: LogState) -> None:
@@ -340,7 +372,8 @@ class Prefetcher:
             return
         is_new = keyframe.version > self._watcher.first_version
         await self._after_older_keyframe(step)
-        with contextlib.suppress(NoSpace):  # Then it is passed on only if a worker asks.
+        # With no space, the keyframe is passed on only if a worker asks.
+        with contextlib.suppress(NoSpace):
             await self._cache.reserve(step)
             if is_new and not keyframe.compacted:
                 await self._fetch_trainers_keyframe(step)
@@ -351,7 +384,8 @@ class Prefetcher:
                 await self._fetch([step], _BACKGROUND_WIDTH + COMPACTION_THREADS, compact)
 
     async def _fetch_trainers_keyframe(self, step: Step) -> None:
-        """Fetches it unless the stores have compacted a newer one since, which may be crossing."""
+        """Fetches a trainer's keyframe, unless the stores have compacted a newer keyframe since,
+        which may be crossing the link."""
         if self._watcher.state.keyframes[-1].compacted:
             return
         self._from_trainer = Series(step.manifest.attempt)
@@ -361,11 +395,14 @@ class Prefetcher:
             self._from_trainer = None
             self._link.fetcher.changes.announce()
 
-    # For stalled workers.
+    # These methods fetch for stalled workers.
 
     async def _fetch_later(self, series: Series) -> None:
-        """A worker awaits only a few versions at a time, and the link would stand idle for a stall
-        after each few. Versions that are newer than these are being fetched anyway."""
+        """Starts fetching the deltas after a series, for a worker that will need them all.
+
+        A worker awaits only a few versions at a time, so the link would otherwise be idle for a
+        stall timeout after each few. Versions newer than these are being fetched anyway.
+        """
         chain = await self._cache.chain(self._watcher.state) or ()
         last = self._caught_up.version if self._caught_up else self._watcher.first_version
         for attempt in sorted(chain, key=lambda it: it.version) if series.attempt in chain else ():
@@ -373,8 +410,10 @@ class Prefetcher:
                 self.fetch_for_worker(Series(attempt), 0)
 
     async def _fetch_needed(self, series: Series, needed: int) -> None:
-        """The worker will need the rest of the series too. A worker may ask for anything, so only
-        what the log vouches for is fetched."""
+        """Fetches the items that a stalled worker needs, and the rest of their series.
+
+        A worker may ask for anything, so only a series that the log vouches for is fetched.
+        """
         state = self._watcher.state
         keyframes = [keyframe.entry.attempt for keyframe in state.keyframes if keyframe.compacted]
         kept = keyframes if series.compacted else await self._cache.chain(state) or ()
@@ -384,12 +423,13 @@ class Prefetcher:
                 await self._after_older_keyframe(step)
                 await self._want_deltas_under(step)
                 newest = state.keyframes[-1]
-                if series == (newest.entry.attempt, newest.compacted):  # It needs the chain too.
+                # The worker needs the chain too.
+                if series == (newest.entry.attempt, newest.compacted):
                     await self._fetch_later(series)
                 await self._fetch([step], _WIDTH)
-            if self._is_unfetched(step):  # It has been left to another relay.
+            if self._is_unfetched(step):  # The series has been left to another relay.
                 return
-            existing = bitmap_of(step.piece_chunks) | 1  # with the manifest
+            existing = bitmap_of(step.piece_chunks) | 1  # Bit 0 is the manifest.
             # A disk that has lost one file may have lost more, and each would cost another stall.
             has_lost = existing & ~self._cache.held[series]
             is_damaged = has_lost and not self._cache.has_overflowed(series.attempt)
@@ -400,9 +440,10 @@ class Prefetcher:
             )
 
     async def _after_older_keyframe(self, step: Step) -> None:
-        """Holds back a compacted keyframe while the one before it is crossing the link.
+        """Delays a compacted keyframe while the previous keyframe is crossing the link.
 
-        That one gives the workers all that they need, and this one can then be compacted from it.
+        The previous keyframe gives the workers all that they need, and the relay can then compute
+        the newer keyframe from it.
         """
         older = keyframe_before(self.kept_state(), step.manifest.entry) if step.compacted else None
         if older:
@@ -412,7 +453,7 @@ class Prefetcher:
             )
 
     async def _fetch_preferred(self, series: Series) -> None:
-        """Hosts of other parts may add theirs meanwhile."""
+        """Fetches a series' preferred pieces, to which hosts of other parts may add meanwhile."""
         preferred = self._link.scheduler.preferred
         try:
             step = Step(await self._cache.manifest(series.attempt), series.compacted)
@@ -425,8 +466,11 @@ class Prefetcher:
             preferred[series] = 0
 
     async def _want_deltas_under(self, keyframe: Step) -> None:
-        """Those that this relay has missed, if it is to make the keyframe itself. Compaction alone
-        would await a few pieces at a time, and some of the share of a relay that awaits others."""
+        """Starts fetching the missed deltas that this relay needs to compact a keyframe itself.
+
+        Compaction alone would await only a few pieces at a time, and some of those would be in the
+        share of a sibling that is awaiting different pieces.
+        """
         state, version = self.kept_state(), keyframe.manifest.version
         base = keyframe_before(state, keyframe.manifest.entry) if keyframe.compacted else None
         if base is None or is_sent(self._watcher.state, version, self._send_every):
@@ -440,7 +484,7 @@ class Prefetcher:
         if not await self._cache.is_intact(item):
             await self._cache.obtain(item)
 
-    # Fetching.
+    # These methods carry out the fetches.
 
     def _is_unfetched(self, step: Step) -> bool:
         return Series(step.manifest.attempt, step.compacted) not in self._fetched
@@ -448,7 +492,7 @@ class Prefetcher:
     async def _fetch(
         self, steps: list[Step], width: int, obtain: Callable[[Item], Awaitable[None]] | None = None
     ) -> None:
-        """As one queue, so that the link never runs dry between two of them."""
+        """Fetches the steps' missing pieces as one queue, so the link isn't idle between steps."""
         blobs = self._cache.blobs
         missing = {step: await in_thread(None, blobs.missing_pieces, step) for step in steps}
         names = in_building_order(missing)
@@ -471,20 +515,25 @@ class Prefetcher:
             raise _NotInRegion from None
 
     async def _unless_passed_on(self, item: Item) -> None:
-        """Skips a keyframe's piece that has arrived once, and that the disk had no room for. A
-        worker that has missed it gets it from `OversizedKeyframes`."""
+        """Fetches a keyframe's piece, unless it arrived before and the disk had no room for it.
+
+        A worker that has missed such a piece gets it through `OversizedKeyframes`.
+        """
         if item not in self._cache.memory.refused:
             await self._cache.obtain(item)
 
     async def _after_deltas(self, item: Item) -> None:
-        """A keyframe that is sent whole leaves the link to any delta that is being published."""
+        """Fetches a keyframe's piece, after giving way to any delta that is being published."""
         await self._watcher.changes.until(self._is_link_free, _LOOK_AGAIN_S)
         await self._cache.obtain(item)
 
     async def _compact(self, state: LogState, item: Item) -> None:
-        """Compaction fetches the deltas that this relay has missed, and if no other relay holds
-        them they cross the link. No worker needs them, so new versions go first. Those that are
-        known to have crossed for another relay wait until it is back."""
+        """Obtains a piece of a compacted keyframe within the region, usually by compacting.
+
+        Compaction fetches the deltas that this relay has missed, and they cross the link if no
+        sibling holds them. No worker needs those deltas, so new versions go first. If they are
+        known to have crossed for another relay, compaction waits until that relay is back.
+        """
         base, newest = state.keyframes[-2:][0], state.keyframes[-1]
 
         def may_cross() -> bool:
@@ -502,11 +551,12 @@ class Prefetcher:
         changes = self._watcher.changes
         await changes.until(lambda: not may_cross() or self._is_link_free(), _LOOK_AGAIN_S)
         await changes.until(lambda: not may_cross() or self._caught_up == self._watcher.state.head)
-        check_has_not_crossed()  # It may have learnt so only as it caught up.
+        check_has_not_crossed()  # The relay may have learned this only while catching up.
         await self._from_region(item)
 
     def _lacks_what_has_crossed(self, versions: range) -> bool:
-        if self._link.compacts_for_parted_sibling():  # Or the region would lose its keyframe.
+        # Otherwise the region would lose its keyframe.
+        if self._link.compacts_for_parted_sibling():
             return False
         fetched = {series.version for series in self._fetched if not series.compacted}
         crossed = range(self._watcher.first_version + 1, self._region_version + 1)

@@ -1,4 +1,4 @@
-"""Pins for other processes on the worker's host: the reader's side. See `grants`.
+"""This module lets another process on a worker's host pin versions. `grants` has the protocol.
 
 Mapping a buffer is slow, so a process keeps its mappings between pins. But a mapping keeps a
 deleted buffer's memory, which the worker needs for the next buffer, after a restart or for other
@@ -61,13 +61,13 @@ from weightrelay.worker.views import Copies, Views, copy_what_is_kept
 
 Tensors = Mapping[str, npt.NDArray[Any]]
 
-_PEER = struct.Struct("4xI4x")  # the user in Linux's `ucred`
+_PEER = struct.Struct("4xI4x")  # This reads the user from Linux's `ucred`.
 
 _decoded = lru_cache(maxsize=2)(decode_header)
 
 
 class Weights:
-    """One version, which stays as it is until the pin is left or revoked."""
+    """This is one version, which stays unchanged until the pin is left or revoked."""
 
     def __init__(
         self,
@@ -79,11 +79,11 @@ class Weights:
     ) -> None:
         self.version = grant.version
         self.hash = grant.hash
-        self.labels = grant.labels  # as they were published, with the step as "step"
-        self.tensor_count = grant.tensor_count  # more than `tensors` has, on a host of a replica
+        self.labels = grant.labels  # These are as published, with the step as "step".
+        self.tensor_count = grant.tensor_count  # On a replica's host, this exceeds `len(tensors)`.
         self._path, self._borrow = path, borrow
         self._views = [Views(buffer.file, buffer.header, as_array)]
-        self.tensors: Tensors = self._views[0]  # read-only views of that file
+        self.tensors: Tensors = self._views[0]  # These are read-only views of the buffer.
         self._folder = path.with_suffix("")
         self._file_names = grant.file_names
         self._header, self._link, self._owner = buffer.header, link, os.getpid()
@@ -91,13 +91,13 @@ class Weights:
 
     @cached_property
     def path(self) -> Path:
-        """A safetensors file that any engine can map. The name is this pin's, and goes with it."""
+        """Returns a safetensors file that any engine can map. The path ends with this pin."""
         self._check_is_pinned()
         return self._borrow() / WEIGHTS_FILE
 
     @cached_property
     def torch_tensors(self) -> Mapping[str, Any]:
-        """`tensors` for torch, with no copy. Ask while it is pinned.
+        """Returns `tensors` for torch, with no copy. Call this while the version is pinned.
 
         Torch can't forbid a write. So these view a private mapping, in which a page that is written
         becomes a copy. Each pin has its own, or that page would turn up in another pin's version.
@@ -113,10 +113,10 @@ class Weights:
 
     @cached_property
     def folder(self) -> Path:
-        """That file again, with the small files, as Hugging Face has it. Ask while it is pinned.
+        """Returns a Hugging Face folder of `path` and the small files. Call this while pinned.
 
-        Loaders look for a LoRA adapter in files of its own. So with one, this is a temporary folder
-        that has a copy of the adapter, and it lasts as long as this object. The same holds for the
+        Loaders look for a LoRA adapter in files of its own. So with an adapter, this is a temporary
+        folder that has a copy of it, and that lasts as long as this object. The same holds for the
         files that transformers needs for short blocks of FP8.
         """
         self._check_is_pinned()
@@ -142,9 +142,9 @@ class Weights:
 
     @cached_property
     def files(self) -> dict[str, bytes]:
-        """The small files that were published with it. Ask while it is pinned.
+        """Returns the small files that were published with the version. Call this while pinned.
 
-        Raises PinRevoked once the pin has ended, or if someone has deleted one.
+        Raises PinRevoked once the pin has ended, or if someone has deleted a file.
         """
         with self._opening():
             files = files_in(self._folder, self._file_names)
@@ -153,7 +153,7 @@ class Weights:
 
     @property
     def revoked(self) -> bool:
-        """Lets a long rollout stop early. What it read before this was last False is sound."""
+        """Lets a long rollout stop early. Whatever it read before this was last False is valid."""
         return _has_ended(self._link)
 
     def _check_is_pinned(self) -> None:
@@ -175,15 +175,15 @@ class _MappedBuffer:
     path: Path
     file: MappedFile
     header: Header
-    # By each pin's link: its views of this mapping, and then those of its private ones.
+    # Each pin's link maps to its views of this mapping, and then those of its private mappings.
     pins: dict[socket.socket, list[Views]] = field(default_factory=dict)
-    kept: list[Views] = field(default_factory=list)  # that have outlived their pins
+    kept: list[Views] = field(default_factory=list)  # These views have outlived their pins.
     open_pins: list[OpenPin] = field(default_factory=list)
-    copied_version: int | None = None  # whose bytes they keep, so that it can show no other
+    copied_version: int | None = None  # `kept` has this version, so no other may use the mapping.
     copying: threading.Lock = field(default_factory=threading.Lock)
 
     def is_spent(self, is_outdated: bool) -> bool:
-        """A worker revokes its pins before it deletes a file, but someone else might not."""
+        """Returns whether to unmap. It waits for pins, since a cleanup job doesn't revoke them."""
         if is_outdated:
             is_inherited = any(it.reservation for it in self.open_pins)
             return all(map(_has_ended, self.pins)) and not is_inherited
@@ -193,16 +193,16 @@ class _MappedBuffer:
 
 
 class _MappedBuffers:
-    """Every buffer that this process maps. The thread runs while there is any."""
+    """This holds every buffer that the process maps. A thread runs while there is any."""
 
     def __init__(self) -> None:
-        self._buffers: list[_MappedBuffer] = []  # Only the last of each path gets new pins.
+        self._buffers: list[_MappedBuffer] = []  # Only each path's last buffer gets new pins.
         self._copies: list[Copies] = []
         self._reset()
         os.register_at_fork(after_in_child=self._reset)
 
     def _reset(self) -> None:
-        """A forked child inherits the mappings but not the thread, which may have held the lock."""
+        """Makes new locks and a new thread, since a forked child inherits only the mappings."""
         self._lock = threading.Lock()
         for buffer in self._buffers:
             buffer.copying = threading.Lock()
@@ -215,7 +215,7 @@ class _MappedBuffers:
 
     @contextlib.contextmanager
     def held(self, path: Path, grant: Grant, link: socket.socket) -> Iterator[_MappedBuffer]:
-        """It stays mapped while the pin on `link` holds."""
+        """Maps a buffer, and keeps it mapped while the pin on `link` holds."""
         with self._lock:
             buffer = self._newest().get(path)
             if buffer is None or buffer.copied_version not in (None, grant.version):
@@ -243,8 +243,8 @@ class _MappedBuffers:
     def end_views(
         self, buffer: _MappedBuffer, version: int, link: socket.socket, is_reserved: bool = False
     ) -> None:
-        """Before the pin is left. If it has ended, nothing sound is left, unless the buffer
-        is reserved for a forked child, which goes on working meanwhile."""
+        """Copies a pin's views that are still in use, before the pin is left. If the pin has ended,
+        nothing valid is left to copy, unless the buffer is reserved for a forked child."""
         for each in (views := buffer.pins[link]):
             each.close()
         if is_reserved and any(it.exposed() for it in views[1:]):
@@ -252,7 +252,7 @@ class _MappedBuffers:
                 "it had no room to copy them before it could write, and now it is too late"
             )
         if views[0].is_in_use:
-            with self._lock:  # First, or a pin on a later version might be given this mapping.
+            with self._lock:  # This comes first, or a later version's pin might get this mapping.
                 buffer.copied_version = version
                 buffer.kept.append(views[0])
         if any(each.is_in_use for each in views):
@@ -281,18 +281,18 @@ class _MappedBuffers:
                         self._buffers.remove(it)
                         self._copies += [Copies(it.kept)] if it.kept else []
                         files += [each.file for views in it.pins.values() for each in views[1:]]
-                        files.append(it.file)  # Last, since the worker waits for its lock.
+                        files.append(it.file)  # This is last, as the worker awaits its lock.
                 is_needed = self._needs_thread
             for file in files:
                 file.release()
 
 
 _mapped_buffers = _MappedBuffers()
-follow_forks()  # Only now, so that a child has new locks before its threads start.
+follow_forks()  # This comes second, so that a child has new locks before its threads start.
 
 
 class Attachment:
-    """Gives any number of pins, to any number of threads."""
+    """This class gives any number of pins, to any number of threads."""
 
     def __init__(self, cluster: Cluster, worker_name: str) -> None:
         self._cluster, self._name = cluster, worker_name
@@ -302,14 +302,14 @@ class Attachment:
 
     @contextlib.contextmanager
     def pin(self, *, version: int | None = None, hash: str | None = None) -> Iterator[Weights]:
-        """Raises Stale on entering if the worker refuses, and PinRevoked on leaving if too late.
+        """Pins a version. Raises Stale if the worker refuses, and PinRevoked on leaving too late.
 
-        With a `version` it gets that one, or Stale. A later stage of a pipeline also gives the
-        `hash` that the first stage has pinned on the replica's first host, and gets exactly those.
+        With a `version` it pins that one, or raises Stale. A later stage of a pipeline also gives
+        the `hash` that the first stage has pinned on the first host, and gets exactly those bits.
         """
         if version is None and hash is not None:
             raise BadConfig("give both the version and the hash to pin, or only the version")
-        if isinstance(version, SupportsIndex):  # such as numpy's
+        if isinstance(version, SupportsIndex):  # This accepts NumPy's integers.
             version = operator.index(version)
         lent, owner = set[Path](), os.getpid()
 
@@ -323,7 +323,7 @@ class Attachment:
                     let_go_of(*lent)
 
         def leave() -> bool:
-            """A forked child shares the link, and must not end its parent's pin."""
+            """Ends the pin and returns whether it held. A forked child doesn't end it."""
             return _left_in_time(link) if os.getpid() == owner else not _has_ended(link)
 
         with socket.socket(socket.AF_UNIX) as link, contextlib.ExitStack() as stack:
@@ -361,7 +361,7 @@ class Attachment:
             except BaseException as error:
                 try:
                     end_uses()
-                except NoSpace as lack:  # Its traceback alone may be what keeps them.
+                except NoSpace as lack:  # The traceback alone may be what keeps the tensors.
                     error.add_note(str(lack))
                 if (
                     isinstance(error, OSError)
@@ -371,7 +371,7 @@ class Attachment:
                     raise PinRevoked(
                         f"the pin on version {grant.version} has lost its files: take a new pin"
                     ) from error
-                if open_pin.has_forked:  # Closing the link would not end it.
+                if open_pin.has_forked:  # Closing the link would not end the pin.
                     leave()
                 raise
             end_uses()
@@ -381,7 +381,7 @@ class Attachment:
                 )
 
     def loader(self) -> Loader[Weights]:
-        """For a program that copies each version into an engine, and reports what it serves."""
+        """Returns a loader, for a program that copies each version into its own engine."""
 
         def connect() -> socket.socket:
             with contextlib.ExitStack() as on_failure:
@@ -395,7 +395,7 @@ class Attachment:
         return Loader(connect, lambda version: self.pin(version=version), self._timeout_s)
 
     def _borrow(self, grant: Grant, lent: set[Path]) -> Path:
-        """The pin's folder (see `loans`), which is noted in `lent`."""
+        """Returns the pin's folder (see `loans`), and records it in `lent`."""
         with socket.socket(socket.AF_UNIX) as link:
             link.settimeout(self._timeout_s)
             try:
@@ -413,7 +413,7 @@ class Attachment:
         return folder
 
     def _connect(self, link: socket.socket, name: str) -> None:
-        """A worker soon makes its folder and socket again if a cleaner has deleted them."""
+        """Connects, with brief retries, since a worker soon recreates a deleted socket."""
         deadline_s = time.monotonic() + 2 * LOOK_FOR_DELETED_S
         while True:
             try:
@@ -425,7 +425,7 @@ class Attachment:
             select.select([], [], [], 0.02)  # Under libfaketime, `time.sleep` raises.
 
     def _check_is_the_worker(self, link: socket.socket) -> None:
-        """Anyone can write to /dev/shm, and whoever made the folder chooses the weights in it."""
+        """Authenticates the worker, since anyone could make its folder in /dev/shm."""
         (peer,) = _PEER.unpack(link.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _PEER.size))
         if strangers := {peer, self._folder.lstat().st_uid} - self._trusted_users:
             raise Stale(
@@ -452,7 +452,7 @@ class Attachment:
 
 
 def attach(config: str | Path, worker_name: str | None = None) -> Attachment:
-    """Reaches a worker on this host: by default, one that joined without being given a name."""
+    """Attaches to a worker on this host: by default, one that joined without a name."""
     return Attachment(load_cluster(config), worker_name or default_name())
 
 
@@ -463,7 +463,7 @@ def _user_id(user: str | int) -> int | None:
 
 
 def _map_buffer(path: Path, header_hash: bytes) -> _MappedBuffer:
-    """What is made of the header is kept for good, so no repair could undo a mistake in it."""
+    """Maps a buffer, and verifies its header first, since the parsed header is kept for ever."""
     file = MappedFile.open(path)
     try:
         encoded = bytes(file.view[: header_size_bytes(file.view)])
@@ -479,7 +479,7 @@ def _map_buffer(path: Path, header_hash: bytes) -> _MappedBuffer:
 
 
 def _has_ended(link: socket.socket) -> bool:
-    """The worker says nothing between granting a pin and its end."""
+    """Returns whether a pin has ended. The worker sends nothing between a grant and its end."""
     if link.fileno() < 0:
         return True
     poller = select.poll()

@@ -1,4 +1,4 @@
-"""For a program that loads each version into an engine which the worker doesn't front.
+"""This module lets a program load each version into an engine that the worker doesn't manage.
 
 The program copies a version from a pin, and then serves its own copy. It tells the worker which
 version that is, so that `status` shows the engine's version and not that of the worker's buffer.
@@ -128,7 +128,8 @@ class Loader(Generic[W]):
                 link = self._link = self._link or self._connect()
                 link.sendall(msgspec.json.encode(told) + b"\n")
                 return msgspec.json.decode(read_line(link), type=Advice)
-            except BaseException as error:  # A late answer must not be taken for the next one's.
+            except BaseException as error:
+                # A late answer must not be taken for the next question's.
                 self._hang_up()
                 if isinstance(error, OSError | UnicodeError | msgspec.DecodeError):
                     raise Stale(f"the worker is not answering on this host ({error})") from None

@@ -1,4 +1,4 @@
-"""Divides the 30 s in which a version is due between the waits that come before its load."""
+"""This module divides the 30 s in which a version is due between the waits before its load."""
 
 import math
 
@@ -7,25 +7,26 @@ from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.serving.turns import LEAST_CUT_S
 
 _DUE_S = 30.0
-_MOST_DUE = 7  # versions that can be in time at once, with commits 5 s apart
-# If no version seems due. One may come, and the last load's time may have included a start.
+_MOST_DUE = 7  # With commits 5 s apart, this many versions can be within their deadlines.
+# This caps a cut even if no version seems due. A version may yet come, and the last load's time may
+# have included the engine's start.
 _LONGEST_CUT_S = 8.0
 _LEAST_CATCH_UP_S = 1.0
-_BUILD_SLACK_S = 2.0  # for hearing of a version late, and for a slower build than the last
-# Of the time until a load must begin, what each wait before it may take. The rest is for the next
+_BUILD_SLACK_S = 2.0  # This allows for hearing of a version late, and for a slower build.
+# Each wait may take this share of the time until the load must begin. The rest is for the next
 # wait, for hearing of a version late, and for a load that is slower than the last.
 _DRAIN_SHARE, _CUT_SHARE, _CATCH_UP_SHARE = 0.3, 0.6, 0.9
 
 
 class Deadlines:
-    """The limits of one engine, whose loader keeps the public fields up to date."""
+    """This class computes one engine's time limits. Its loader updates the public fields."""
 
     def __init__(self, drain_s: float, watcher: HeadWatcher, buffers: Buffers) -> None:
         self._drain_s, self._watcher, self._buffers = drain_s, watcher, buffers
-        self.version = 0  # the engine's
-        self.load_s = 0.0  # how long the last load took
-        self.pinned_drain_s = 0.0  # the last drain, if the engine kept its buffer meanwhile
-        self.shares_buffer = False  # with other engines
+        self.version = 0  # This is the engine's version.
+        self.load_s = 0.0  # This is how long the last load took.
+        self.pinned_drain_s = 0.0  # This is the last drain's length, if it pinned the buffer.
+        self.shares_buffer = False  # This is true if other engines use the same buffer.
 
     def catch_up_s(self) -> float:
         """Returns how long a load may wait for the builder, which the last pin may have held up.
@@ -51,8 +52,8 @@ class Deadlines:
         unserved = self._unserved(coming)
         was_held_up = self._buffers.is_single and any(since_s(it, "drain") for it in unserved)
         if was_held_up or self.shares_buffer:
-            # The last load held up the build, or this drain may hold up other engines. The host
-            # would be too far behind one lease after the next commit, with the quickest trainer.
+            # The last load delayed the build, or this drain may delay other engines. With the
+            # fastest trainer, the host would be too far behind one lease after the next commit.
             replaced_s = max(since_s(it, "hear") for it in unserved)
             owed_s, read = self._drain_s - replaced_s, self._watcher.read
             if read and (fresh_s := read.lease_s - replaced_s - self.load_s) > 0:
@@ -89,7 +90,8 @@ class Deadlines:
 
     def _time_to_spare_s(self, newest: int) -> float:
         """Returns the time until a load must begin, for the oldest version that can still be in
-        time. Hurrying for one that can't would only keep a slow engine from serving anybody."""
+        time. Hurrying for a version that can't would only keep a slow engine from serving
+        anybody."""
         ages_s = (self._watcher.timeline.since_s(it, "hear") for it in self._unserved(newest))
         spares_s = (_DUE_S - age_s - self.load_s for age_s in ages_s)
         return min((it for it in spares_s if it > 0), default=math.inf)

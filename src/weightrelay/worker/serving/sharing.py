@@ -20,7 +20,8 @@ from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.serving.loader import Loader
 
 _GRACE_IN_DRAINS = 1.3
-# Of a load's time, by which like engines may differ. It matters when they start together.
+# Identical engines may differ by this share of a load's time, which matters when they start
+# together.
 _SPREAD = 0.25
 _LOOK_S = 0.25
 
@@ -31,7 +32,7 @@ class Sharing:
     ) -> None:
         self._loaders, self._watcher, self._buffers = loaders, watcher, buffers
         self._grace_s = _GRACE_IN_DRAINS * drain_s
-        self._late: list[Loader] = []  # as of the last look
+        self._late: list[Loader] = []  # These were late at the last `look`.
         for loader in loaders:
             loader.may_pin = partial(self._may_pin, loader)
             loader.deadlines.shares_buffer = len(loaders) > 1
@@ -55,7 +56,7 @@ class Sharing:
         late = [it for it in self._loaders if self.is_late(it)]
         for loader in late:
             loader.patching.stop_keeping_patch()
-        if late != self._late:  # Requests may have been waiting for them.
+        if late != self._late:  # Requests may have been waiting for these engines.
             self._late = late
             self._buffers.changes.announce()
         await asyncio.sleep(0)
