@@ -49,7 +49,7 @@ class Intake:
         if isinstance(first := next(iter(items)), Attempt):
             manifest = await in_thread(None, open_manifest, self._keys, first, items[first])
             await self._check_key(manifest)
-        readers = {item: self._for_relays.count_standing(item) for item in items}
+        readers = self._for_relays.count_standing(list(items))
         try:
             await self._keep(items)
         except NoSpace:  # Garbage, such as a dead trainer's pieces, may not be collected yet.

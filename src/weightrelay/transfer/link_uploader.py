@@ -1,7 +1,8 @@
 """This module is a store's upload side towards the relays, which are across the link."""
 
 import asyncio
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 from weightrelay.codec.piece import Item, PieceName
@@ -21,6 +22,7 @@ from weightrelay.protocol.announcements import (
     StandingRequest,
     WarmUp,
     WindowFull,
+    locate_all,
     pack,
     unpack,
 )
@@ -84,9 +86,12 @@ class LinkUploader(Uploader):
         """
         self._send_batch()
 
-    def count_standing(self, item: Item) -> int:
-        """Counts the relays that have a standing request for this item."""
-        return sum(item in subscriber.standing for subscriber in self._subscribers)
+    def count_standing(self, items: Sequence[Item]) -> Counter[Item]:
+        """Counts the relays that will be sent each item as soon as it is held. It takes a pack at a
+        time, since even a test of one bit copies a bitmap, which has 49 kB at 1 TB."""
+        series, bits = locate_all(items)
+        wanted = (bits & subscriber.standing[series] for subscriber in self._subscribers)
+        return Counter(item for own in wanted for item in series.items(own))
 
     def note_upload(self, piece: PieceName, size_bytes: int) -> None:
         pending = self._pending_version
