@@ -154,3 +154,10 @@ version, the first one too:
   copy of the embedding. If only an image encoder is skipped, the worker serves text alone.
 - It may have no names or shapes that `model_dir` lacks, and its configuration and tokenizer must be
   those of `model_dir`.
+
+## The first load after a worker's restart
+
+A test on busy cores saw a restarted worker refuse for 19 to 30 s, although its server had run on. On five quiet cores with a tiny model, that first load took 6.4, 7.0 and 7.2 s, and the next took 0.17 s.
+Of those, 5.3 to 6.3 s went to the process that imports transformers to tell which tensors the configuration calls for, and 0.7 to 0.9 s to the probe. The server had kept its trial of patches, and the worker its self-check.
+
+Keeping that answer on disk would save most of the time. It was not built, since the answer depends on another interpreter's transformers, and a stale one could let a missing tensor pass. The 90 s for a worker that starts still hold.

@@ -11,3 +11,6 @@
 **Tests.** `tests/worker/test_shared_loader.py`.
 
 **Cost.** A check can still take two timeouts, one for its turn and one for the answer.
+
+**What status doesn't cover.** The same test found that a replica's first host stays ready while another host's loader is dead, and that a restarted worker is ready before any loader has connected. No rollout is wrong, since every rank calls `check()`.
+The manual now says so, and nothing was changed. If a host told its replica of that refusal, the replica would also refuse the pin that a new loader needs.
