@@ -118,7 +118,8 @@ measures the rest. A peer that can't run, for want of root, nginx or the git his
 ## Two real peers: arc_v3 and NeMo RL
 
 The aim was to be twice as good as each in bytes and in processor time. **In bytes we miss it against
-arc_v3 at its best, at 1.68 times.** Against NeMo RL it is 2.1 times. No time-to-fleet was compared.
+arc_v3 at its best, at 1.68 times.** Against NeMo RL it is 2.1 times. Time-to-fleet is compared
+[in the last section](#nemo-rl-on-shaped-links).
 
 These runs used four busy cores of a 32-core VM with AVX-512, at a load average of 108 to 152. The
 figures are processor seconds, which busy cores inflate too. The weights are synthetic: 1 GB of BF16 in 723
@@ -193,4 +194,122 @@ on one thread. They hash all the weights, while NeMo RL hashes only the payload.
 - Its bytes agree with the 1.51 to 1.58 for each change that its authors' figures imply.
 - One encoding thread, 64 MiB buckets and no batching of applies gained nothing: 24.06 MB, 2.3 to 2.6 s
   on the trainer, and 7.0 to 7.4 s of wall time.
-- Shaped links, its S3 transport, a real vLLM and a GPU were not tried.
+- Its S3 transport, a real vLLM and a GPU were not tried.
+
+## NeMo RL on shaped links
+
+The aim was to be twice as good as one whole peer system in bytes, processor time and time-to-fleet.
+**We meet it in bytes, at 2.1 times. We miss it in time-to-fleet, at 1.7 times.** In processor time the
+ratio is 2.1 until the fleet has the version, but **that does not show the aim to be met**. Three quarters
+of NeMo RL's time is an applier that is meant for a GPU, and without it NeMo RL uses half of what we do.
+
+### The method
+
+We ran NeMo RL at `d8a3a32d9db788393a812e56f3b6469c39786442` and weightrelay at 202c898c in turn, three
+times each, on one busy 32-core VM. Neither the peer nor the scripts are in this repository.
+
+- **The fleet** was `standin` at a tenth of its size, in `benchmarks/fleet`'s namespaces: three regions of
+  three workers, links of 20 Mbit/s, and round trips of 40, 90 and 150 ms. Workers' NICs had 50 Mbit/s,
+  and both sides used BBR. At this size the links set the times.
+- **The weights** were 280 MB of synthetic BF16, with 3% changed at each step. Each pair of runs had a
+  seed that tuning had not used, and the two sides' versions had the same hashes.
+- **Each run** had five deltas with 10 s of rest between them. The first is left out of the medians on both
+  sides, because NeMo RL's connections are cold for it, while our keyframe has warmed ours.
+- **NeMo RL's time** runs from the call of `sync_weights` until the last worker has applied the last payload.
+- **Our time** runs from the call of `publish` until the last worker gives a right answer from the new
+  version. It was the `steady` scenario, with a short rollout on each worker every 50 ms and no long ones.
+- **Every process could use any core.** Link bytes are the shaper's count, with headers.
+- **Every worker's bytes** were compared with the truth after each version, and all were exact.
+
+Its own code ran unchanged, as on loopback, and this time so did `VllmRemoteSparseWeightSynchronizer`, the
+receivers' HTTP servers and both flushes, over the links. Ray's calls were local function calls,
+and the invalidation of the KV cache did nothing. The other stubs were those listed above.
+
+### The better of each choice for the peer
+
+Its tree is binary over a list of addresses, and knows no regions. We put two more of its relays at the head
+of the list, on our stores' hosts, where they only forward. With eleven nodes, each region is then exactly one subtree,
+so one copy crosses each link. All its hosts had the large TCP buffers of our fast links.
+
+We swept its settings on seed 1, at a load average of 49 to 65, with no rest. These are the seconds of each
+delta after a setting's first. Except for the defaults, each payload was applied as it came.
+
+| Bucket, MiB | Encoding, sending and forwarding threads | Tree | Time-to-fleet, s |
+|---|---|---|---|
+| 512, the defaults | 8, 4, 8 | Two relays at home | 8.71 |
+| 16 | 2, 4, 8 | the same | 4.13 |
+| 8 | 2, 2, 8 | the same | 4.00 |
+| 6 | 1, 2, 6 | the same | 3.67, 3.42 |
+| **4, chosen** | **2, 4, 8** | the same | **3.39** |
+| 4 | 1, 2, 8 | the same | 3.40, 3.70 |
+| 4 | 1, 2, 12 | the same | 3.60, 3.51 |
+| 4 | 2, 4, 16 | the same | 3.62 |
+| 4 | 1, 1, 4 | the same | 4.94 |
+| 3 | 1, 2, 12 | the same | 3.89, 3.69 |
+| 2 | 1, 2, 16 | the same | 3.36 |
+| 1 | 2, 4, 8 | the same | 7.53 |
+| 1 | 2, 4, 32 | the same | 3.38 |
+| 4 | 1, 2, 8 | The nearest region on the root, and not the farthest | 3.99, 3.83 |
+| 3 | 1, 2, 12 | That order too | 3.61, 3.75 |
+| 4 | 1, 8, 8 | Nine workers alone, rooted in the nearest region | 8.18, 8.24 |
+
+Of the three that tie, we chose the one with the fewest bytes and the least processor time. A large bucket waits at
+every hop, and a small one needs many threads, since each waits for its payload's acknowledgement.
+The last row is no fair figure: our regions reach each other only through the trainer's site, so one link carries two copies back.
+
+### Every run
+
+The rows are in the order in which they ran. A process's wait for a core is summed over its threads, until
+the fleet has the version. It leaves out threads that had ended, such as NeMo RL's senders.
+
+| Seed | System | First delta, s | The next four, s | Load average | Wait for a core, median and most, s |
+|---|---|---|---|---|---|
+| 68101 | NeMo RL | 4.26 | 3.53, 3.72, 3.37, 3.31 | 35 to 42 | 0.22, 1.24 |
+| 68101 | weightrelay | 2.03 | 1.94, 2.21, 2.15, 2.10 | 54 to 58 | 0.19, 0.88 |
+| 68102 | NeMo RL | 4.22 | 4.42, 3.51, 3.41, 4.73 | 37 to 50 | 0.04, 0.35 |
+| 68102 | weightrelay | 2.54 | 2.02, **3.07**, 1.98, 2.07 | 32 to 35 | 0.30, 0.77 |
+| 68103 | NeMo RL | 4.40 | 4.23, 3.57, 3.86, 3.36 | 34 to 37 | 0.24, 1.21 |
+| 68103 | weightrelay | 2.19 | 2.12, 2.09, **2.71**, 2.24 | 33 to 34 | 0.08, 0.37 |
+| 68101 | NeMo RL with its default buckets and threads, and no rest | 9.04 | 8.74, 8.57, 8.30, 8.45 | 26 to 28 | |
+
+| Medians of twelve deltas | NeMo RL | weightrelay | Ratio |
+|---|---|---|---|
+| Bytes towards a region, on each of the three links | 7.28 MB | 3.39 MB | **2.15** |
+| Bytes back | 0.18 MB | 0.12 MB | 1.5 |
+| Time-to-fleet | 3.55 s | 2.11 s | **1.68** |
+| The worst | 4.73 s | 3.07 s | 1.54 |
+| The link's bytes at line rate, by arithmetic | 2.91 s | 1.35 s | 2.15 |
+| The trainer is blocked | 3.72 s | 0.54 s | 6.9 |
+| Processor seconds of all processes, until the fleet has it | 20.8 | 9.9 | **2.1** |
+| Of those, the trainer | 1.22 | 0.37 | 3.3 |
+| The nine workers | 19.1, of which the applier is 15.7 | 5.5 | 3.5 |
+| Relays, stores and etcd | 0.53 | 4.06 | 0.13 |
+| All processes, through the rest as well (12.6 s in all) | not measured | 17.6 | |
+
+- The three pairs of runs gave 1.63, 1.94 and 1.70 in time-to-fleet.
+- Each side takes 0.6 to 0.8 s more than its bytes need at line rate. That is why half the bytes don't halve the time.
+  **Our lead in time is our codec's**, and these runs show no lead in the transport. If the peer lost nothing
+  at all beyond its line rate, the ratio would be 1.38.
+- Its slow applier does not set its time. The last payload arrived only 0.02 s before it had been applied.
+- With its default buckets it is four times slower than we are, but cheaper than when tuned: 7.03 MB on each link, and 16.6
+  processor seconds, of which the trainer has 0.83. Against those, our ratios are 2.08, 1.7 and 2.2.
+- Our two slow deltas were late in crossing a link. In the slower, only the 40 ms region was late, by 1.3 s, and no process
+  waited over 0.1 s for a core. NeMo RL's two slowest were each late in one region too. We did not find out why.
+- Our trial run on seed 1 pinned each process to one core, as the benchmark does, and took 2.65 to 2.69 s. One
+  worker's threads waited 4 s in all for their core, so we then gave our processes the freedom that the peer's had.
+  With 32 cores to use, our publisher took 559 MB in the first run, and missed the benchmark's limit of 508 MB in all three.
+
+### What is unfair
+
+**To NeMo RL:**
+- Its applier ran on a CPU, with one thread. A GPU would take over most of those 15.7 s, and the rest is 5.1 s against our 9.9.
+- The model is small, with as many tensors as a large one. Its default bucket holds all of it, which would not happen at full size.
+- It had one trainer rank, and no direct links between regions. Its S3 transport was not run.
+
+**To weightrelay:**
+- NeMo RL's clock stops before its final flush returns, 0.17 s later, and before any engine resumes or answers.
+- It applies in place while generation waits. We served rollouts throughout, and their processor time counts against us.
+- It has no TLS, signatures, fsync, replicas or log, and it does not hash the result. It got version 1 for free.
+- Only the peer was tuned, and its two relays at home are our addition. Our bytes include the idle traffic of the rest.
+
+Nine workers say nothing about 900, and no failure, real checkpoint or real engine was part of this.
