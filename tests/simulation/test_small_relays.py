@@ -1,9 +1,12 @@
 """Workers that have no donor, behind relays that have no room to keep the keyframe."""
 
 import asyncio
+import contextlib
+from collections.abc import Iterator
 from typing import Any, NamedTuple
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 
 from tests.simulation.test_returning_relays import _PIECES, ManyPieces, Paced, _apart, _started
@@ -69,9 +72,14 @@ class OneVersion(SmallRelays):
     def publish(self, count: int = 1) -> int:
         return self.ledger.head  # The trainer makes its first version unasked.
 
+    def step(self, bits: Any, draws: np.random.Generator) -> Any:
+        if not self.ledger.head:
+            return super().step(bits, draws)
+        return bits ^ draws.integers(0, 1 << 14, bits.shape, bits.dtype)
 
-def _first_version(commit_after_s: float) -> tuple[float, Join]:
-    """Returns the copies of it that have crossed, and how a worker then joins."""
+
+@contextlib.contextmanager
+def _committing_late(commit_after_s: float) -> Iterator[Paced]:
     finish = Session.finish
 
     async def finish_late(*arguments: Any) -> Any:
@@ -85,6 +93,12 @@ def _first_version(commit_after_s: float) -> tuple[float, Join]:
     ):
         fleet.world.run(30)
         assert fleet.ledger.head == 1
+        yield fleet
+
+
+def _first_version(commit_after_s: float) -> tuple[float, Join]:
+    """Returns the copies of it that have crossed, and how a worker then joins."""
+    with _committing_late(commit_after_s) as fleet:
         return len(fleet.crossed) / _PIECES, _restart_workers(fleet)
 
 
@@ -95,3 +109,16 @@ def test_what_was_passed_on_before_the_commit_does_not_cross_again(commit_after_
     assert 1 <= copies < 1.1
     assert 0.3 < join.copies < 1.1
     assert join.took_s < join.copies * _PIECES * _PIECE_S + TIMING.stall_s
+
+
+def _copies_of_a_dense_delta() -> float:
+    with _committing_late(8.0) as fleet:
+        fleet.lag_s(version := Paced.publish(fleet))
+        fleet.world.run(30)
+        return fleet.crossed.count(version) / _PIECES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/real-keyframe.md")
+def test_a_delta_that_no_relay_has_room_for_crosses_once() -> None:
+    print(copies := _apart(_copies_of_a_dense_delta))
+    assert copies < 1.1
