@@ -1,6 +1,6 @@
 # Where the documents contradicted each other
 
-An independent reader of 0.2.0's documents listed 21 such places. Where the stronger sentence can be made true, the weaker one is a bug, and stands in [the known issues](../README.md#known-issues) until it is fixed.
+An independent reader of 0.2.0's documents listed 21 such places. Where the stronger sentence can be made true, the weaker one is a bug, and stands in [the known issues](../docs/known-issues.md) until it is fixed.
 
 | | About | How it stands |
 |---|---|---|
