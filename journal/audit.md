@@ -418,10 +418,10 @@ B19, D30, D34, D40, D42, D44, D49 to D56 and R5 to R7 are left to other tests.
 | `cold_region` | B8, 10 cases; D15 and U7, 1 each | One worker served just after its 90 s. A version that was published 35 s into the start took 55 s. | [The link's limit](bugs/t44-cold-region.md#what-no-fix-can-remove) |
 | `cold_region_in_faults` | B8 and D15, 4 cases each; U7, 1 | The region served after 93 s, while a store, a relay and two workers failed. A version that was published 12 s into the start took 81 s. | The same |
 
-## Runs 49 to 53: patches, several engines, streams and bulk joins
+## Runs 49 to 54: patches, several engines, streams and bulk joins
 
 Run 48 had packs throughout, one buffer in the scenarios whose engine takes a copy, and a bulk join wherever a host started empty. The stand-in engine was offered patches, but it hashes the result and would hide a wrong one by a full load, and nothing struck it in mid-patch. No worker had several engines, and no trainer published a stream.
-Four scenarios now cover those cases, and strike donors in mid-copy. D68 has a check and a lie. These runs had two or three cores. Runs 49 and 50 had nearly the package of 35b72c0f, and the later ones had the relay's fix too.
+Four scenarios now cover those cases, and strike donors in mid-copy. D68 has a check and a lie. These runs had two to five cores. Runs 49 and 50 had nearly the package of 35b72c0f, and the later ones had the relay's fix too.
 
 | Run | Seed | Scenarios | Counts | Broken |
 |---|---|---|---|---|
@@ -430,6 +430,7 @@ Four scenarios now cover those cases, and strike donors in mid-copy. D68 has a c
 | 51 | 738111 | both | 13, 38, 1,858, 0 | E2, 1 case |
 | 52 | 693205 | `streams`, `bulk_joins` | 23, 36, 1,868, 374 | none |
 | 53 | 191367 | `hostile_gateway`, `slow_relay` | 5, 41, 3,057, 607 | B13, 1 case in `slow_relay`: 1.57 copies beside the relay that only sent at a crawl |
+| 54 | 191367 | `bucket_upheavals`, `several_engines` | 29, 64, 2,847, 0 | none. The faults that broke B13 in run 48 came again. |
 
 Both breaches came of checks that knew only one engine. Each change applies only to records with several, so no older scenario is judged otherwise.
 
