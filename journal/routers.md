@@ -83,11 +83,12 @@ In one more run, a worker with vLLM 0.32 behind the tunnel answered chats, strea
 
 ## What an independent test found
 
-It recomputed every token, tag and bound of the stand-in's rollouts through both routers, with and without NAT, while workers, tunnels and the router were killed, frozen or cut off. None was wrong. Four things stopped or delayed rollouts:
+It recomputed every token, tag and bound of the stand-in's rollouts through both routers, with and without NAT, while workers, tunnels and the router were killed, frozen or cut off. None was wrong. These things stopped or delayed rollouts, or hid that:
 
 | What happened | Cause | Now |
 |---|---|---|
 | A batch with top logprobs still waited a minute after one worker froze. One without took 19 s. | Only requests with progress had heartbeats, so the others waited for the router's 1,800 s, and a decoding for 120 s. | Every wrapped request has heartbeats, and one limit on silence. |
 | One worker of three had another API key, and the batch raised `BadConfig`. | `Workers` took the router for one worker that had refused twice. | A router of several workers must refuse for 30 s, with no reply and nothing else running. A key that is really wrong is reported that much later. |
 | 1,024 rollouts at once never finished. | The router had a login shell's 1,024 open files, and its clients' connections held them all. | The manual's command raises the limit. |
+| `status` said OK while the router was dead. | It dropped that part of the answer of each worker that it asked itself, as it asks all those of a small region. | It keeps that part. A worker that is listed but fails its health checks is still reported only once it has been removed, about 100 s later. |
 | vllm-router used ten silent workers of 300 for 101 s, and sglang-router for 12 s. | vllm-router checks its workers one at a time, and waits 5 s for each. | It is a known issue. Workers could check each other, but those that can't reach each other would then remove live ones. |

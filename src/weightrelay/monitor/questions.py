@@ -113,6 +113,7 @@ class _WorkerStatus(msgspec.Struct):
     last_load: str | None = None
     is_unreachable: bool = False
     is_alone: bool = False
+    unlisted: str | None = None
 
 
 class Questions:
