@@ -168,6 +168,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [where-the-time-goes](where-the-time-goes.md): what each machine does in each phase of a delta of 141 GB, and why the last are last
 - [lent-disks](lent-disks.md): a store's disk, striped over small machines
 - [real-keyframe](real-keyframe.md): 94 GB through three stores, with a compaction and two replaced machines
+- [tail](tail.md): 300 versions among losses, rival traffic, joins and faults, and why the slowest were slow
 - [wave-on-machines](wave-on-machines.md): a third of 300 workers on their own machines is replaced at once
 - [trees-measured](trees-measured.md): every figure of the fan-out that the mesh replaced
 - [earlier-figures](earlier-figures.md): every figure from before the faster kernel

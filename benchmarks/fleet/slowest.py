@@ -47,6 +47,7 @@ def summary(results: list[Figures]) -> str:
         "all_exact {}; rollouts {total}: {wrong} wrong, {failed} failed, {refused} refused".format(
             all(result["all_exact"] for result in results), **rollouts
         ),
+        "peak MB: " + ", ".join(_peak_memory(results, role) for role in results[0]["roles"]),
         f"{len(joins_s)} joins, the longest {max(joins_s, default=0):.0f} s",
         "count median/worst by condition: " + "; ".join(_by_condition(versions)),
         "faults add: " + "; ".join(_by_fault(versions)),
@@ -87,18 +88,20 @@ def _versions(results: list[Figures]) -> list[Figures]:
     ]
 
 
+def _peak_memory(results: list[Figures], role: str) -> str:
+    return f"{role} {max(it['roles'][role]['peak_memory_bytes'] for it in results) / MB:.0f}"
+
+
 def _cause(version: Figures) -> str:
     return str(next(iter(version["beside"]), "nothing"))
 
 
 def _by_condition(versions: list[Figures]) -> list[str]:
-    """A version with no fault counts under each condition that the scenario made. If there was
-    none, it counts under whatever else was going on."""
+    """A version with no fault counts under each of its conditions."""
     times_s = defaultdict[str, list[float]](list)
     for it in versions:
         if not it["victim"]:
-            made = it["event"].split(", ") if it["event"] else ["+".join(it["beside"]) or "calm"]
-            for name in made:
+            for name in it["beside"] or ["calm"]:
                 times_s[name].append(it["time_to_fleet_s"])
     return [
         f"{name} {len(each)} {statistics.median(each):.1f}/{max(each):.1f}"

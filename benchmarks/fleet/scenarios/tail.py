@@ -121,11 +121,13 @@ def _outage(run: Run, fault: Fault, changed: float, struck: dict[int, str]) -> I
 def _row(run: Run, done: Round, planned: Plan, struck: dict[int, str]) -> Figures:
     """Says what else was going on while the version was on its way."""
     number, called_at = done.published.number, done.published.called_at
-    before = run.rounds[number - 2].log
+    previous = run.rounds[number - 2]
+    before = previous.log
     served_at = called_at + done.time_to_fleet_s
     joins = run.registry.absences("join")
     beside = {
         "join": any(it.left_at < served_at and called_at < it.serving_at for it in joins),
+        "newcomer": any(previous.published.called_at < it.serving_at < called_at for it in joins),
         "compaction": bool(before.compacting) or before.keyframes[-1] != done.log.keyframes[-1],
         "keyframe": any(done.spent.keyframe_bytes.values()),
         "recovery": number - 1 in struck,
