@@ -104,7 +104,7 @@ def main(
     rounds: Annotated[int, Option(min=1, help="More rounds give steadier speeds.")] = 1,
     seed: Annotated[int | None, Option(help="Default: a fresh one.")] = None,
     output: Path = Path("results/codec.json"),
-    plot: Annotated[Path, Option(help="The README's is docs/codec.svg.")] = Path(
+    plot: Annotated[Path, Option(help="The manual's is docs/codec.svg.")] = Path(
         "results/codec.svg"
     ),
 ) -> None:

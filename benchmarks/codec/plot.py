@@ -1,4 +1,4 @@
-"""The README's picture. To draw it again from a run's figures:
+"""The codec's picture in docs/benchmarks.md. To draw it again from a run's figures:
 
 python -m benchmarks.codec.plot results/codec.json docs/codec.svg
 """

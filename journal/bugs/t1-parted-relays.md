@@ -38,3 +38,6 @@ worker that needed that relay took 99 and 113 s where it had taken 86. Missing t
 
 The second copy of each manifest has no expected failure. We tried one on virtual time, with one usual delta, but no more than one of the parted relays was sent its manifest.
 Relays may have assembled it from the pieces. That was not traced.
+
+**The compaction's second copy** has an expected failure, `test_a_dense_delta_does_not_cross_again_when_parted_relays_compact`. After a delta of 20% of the weights, the compaction wasted 8.8 to 9.3 s of the link with three seeds,
+and nothing when the relays were not parted.

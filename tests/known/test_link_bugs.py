@@ -86,6 +86,25 @@ def test_a_parted_relay_does_not_fetch_a_keyframe_that_the_other_has() -> None:
         raise BugShows(f"it wasted {wasted_s:.1f} s")
 
 
+def _wasted_s_for_a_compaction_by_parted_relays() -> float:
+    """Each relay keeps only its own share of the dense delta, and compaction needs all of it."""
+    with _started(replace(_SHAPE, keyframe_every=6)) as fleet:
+        _relays_are_parted(fleet)
+        fleet.publish(0.2)
+        assert fleet.outcome().wasted_s < _LOST_S
+        for _ in range(6):
+            fleet.publish(_USUAL)
+            fleet.world.run(5)
+        fleet.world.run(30)
+        return fleet.outcome().wasted_s
+
+
+@pytest.mark.xfail(strict=True, raises=BugShows, reason="T1: it fetches its sibling's share again")
+def test_a_dense_delta_does_not_cross_again_when_parted_relays_compact() -> None:
+    if (wasted_s := _apart(_wasted_s_for_a_compaction_by_parted_relays)) > _LOST_S:
+        raise BugShows(f"it wasted {wasted_s:.1f} s")
+
+
 def _lag_s_of_the_largest_delta(freezes: int) -> float:
     """An ideal link needs 29.9 s for it, so it is only just not excused."""
     with _started() as fleet:
