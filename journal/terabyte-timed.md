@@ -51,3 +51,37 @@ A signature takes 0.18 ms to check, or 4.3 s for a delta. We kept one for each p
 
 One run at 7c4aeee5 on an idle 32-core VM took **19.6 s**, against 27.4 s before [packs were filled from a long queue](relays-by-the-pack.md). Every byte was right, and the delta crossed 1.05 times.
 The stores had it after 16.2 s, `publish` returned after 16.6 s, and the link was done after 19.4 s. So the stores' intake of 0.65 GB/s now sets the time. A relay's loop spent 8.2 and 10.3 s, or 0.4 ms for each piece. Each store spent 43 to 48 processor seconds on its five cores, and its threads queued for 25 to 29 s.
+
+## The checks waited for the GIL
+
+We timed each stage of each pack in the stores, on an idle 32-core VM, with a third of the model (`--layers 20 --experts 1`). **A pack's check took 52 to 58 ms by the clock, for 10 ms of processor time.**
+Its thread gave up the GIL twice for each piece, for the signature and for the table of sizes, and each return cost about a millisecond. A store holds 12 packs at once, so that wait set its intake.
+Each row ran once, so differences of 0.3 s may be noise.
+
+| A third of the model | A check, ms | Stored, s | Swapped, s |
+|---|---|---|---|
+| As it was | 52 to 58 | 5.6 | 6.4 |
+| No check at all, to find the limit | 0 | 3.5 | 5.3 |
+| A store reads no table. This would let in a signed piece that is malformed. | 35 to 37 | 4.7 | 5.5 |
+| The ranks are kept off the stores' cores | 49 | 5.5 | 6.2 |
+| `SCHED_BATCH`, so that a thread that wakes preempts no other | 58 | 5.7 | 6.6 |
+| A store holds 256 MB of packs in place of 96 | 50 to 55 | 5.8 | 7.6 |
+| The same, and 128 MB may run on to the third store | 80 | 5.6 | 8.0 |
+| Three threads check and write. This would leave a real disk only three fsyncs at once. | 23 to 25 | 4.9 | 5.5 |
+| Three threads check, and any number write ([the patch](../benchmarks/alternatives/few_checking_threads.patch)) | 76, with the wait for a turn | 5.3 | 6.0 |
+| **Kept:** a pack's tables are decompressed in one call | 56 | 5.4 | 6.1 |
+
+The last two rows also count a pack's standing requests in one step, which we kept. That takes a store's loop 37 µs in place of 335.
+We had suspected the windows, and were wrong: larger ones only made more threads wait, and made the link lag.
+
+The rest of the wait was for the signatures. `cryptography` has no call for several, and exports no function that C could use. So `net/signatures.py` hands the functions of Python's own OpenSSL to a loop of ten lines in C, which checks a whole pack without the GIL. Relays use it too.
+Only its approval counts. If it fails, or this Python hides its OpenSSL, each piece is checked as before, so the errors are the same.
+
+| The whole terabyte, with the two changes above | Stored, s | The link is done | Swapped | Copies |
+|---|---|---|---|---|
+| And three threads that check | 16.7 | 17.6 | 18.2 | 1.06 |
+| **Kept:** and one call for a pack's signatures | 13.3 | 14.7 | **14.9** | 1.05 |
+
+Each ran once on that VM, with the timers of the stages in the stores, and every byte was right. **One run of 14.9 s meets the target of 15 s with no margin.**
+A check now takes 22 to 24 ms, and a write 17 to 19 ms for 6 ms of processor time. Each store's threads still queue for 24 to 27 s on its five cores, and a relay's loop is busy for 7.5 to 8.8 s.
+Checking one signature for each pack would save a store 4 s more, but it changes what a store vouches for, so we did not build it.

@@ -275,6 +275,7 @@ class RealFleet(Fleet):
             client_context=lambda _: None,
             sign=partial(self.sign, role),
             verify_store=partial(self.verify, "store"),
+            has_trainer_signed=lambda _: False,
             verify_trainer=partial(self.verify, "trainer"),
         )
         return cast(Keyring, keys)

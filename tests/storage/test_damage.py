@@ -30,7 +30,7 @@ from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
 
-KEYS = cast(Keyring, SimpleNamespace(verify_trainer=lambda *_: None))
+KEYS = cast(Keyring, SimpleNamespace(verify_trainer=lambda *_: None, has_trainer_signed=bool))
 LAYOUT = Layout([Tensor("w", DTYPES["U8"], (2 * CHUNK_BYTES,))])
 ATTEMPT = Attempt(1, 1, (1 << 63) - 1)
 FIRST, SECOND = PieceName(ATTEMPT, 0), PieceName(ATTEMPT, 1)

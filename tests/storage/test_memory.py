@@ -28,7 +28,7 @@ from weightrelay.storage.checks import open_signed_pack
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.transfer.uploader import Subscriber, Uploader
 
-KEYS = cast(Keyring, SimpleNamespace(verify_trainer=lambda *_: None))
+KEYS = cast(Keyring, SimpleNamespace(verify_trainer=lambda *_: None, has_trainer_signed=bool))
 ATTEMPT = Attempt(1, 1, 1)
 NAMES = [PieceName(ATTEMPT, index) for index in range(20)]
 PIECES: dict[Item, bytes] = {it: encode_piece(it, it.index, [bytes(500)]) for it in NAMES}
@@ -208,7 +208,7 @@ def test_a_pack_with_one_bad_piece_is_refused(size_bytes: int, fault: str) -> No
         if signature != 2 * body_hash:
             raise Corrupt("it is not signed")
 
-    keys = cast(Keyring, SimpleNamespace(verify_trainer=verify))
+    keys = cast(Keyring, SimpleNamespace(verify_trainer=verify, has_trainer_signed=lambda _: False))
     pack = {it: encode_piece(it, 0, [bytes(size_bytes)], lambda it: 2 * it) for it in NAMES[:3]}
     assert [piece.name for piece in open_signed_pack(keys, pack)] == NAMES[:3]
     good = pack[name := NAMES[1]]

@@ -5,6 +5,9 @@ from typing import TypeVar, final
 
 _T = TypeVar("_T")
 
+def are_signed(openssl_functions: bytes, key: bytes, rows: bytes, /) -> bool:
+    """Whether the key has signed each row, which is a digest and then its signature."""
+
 @final
 class Pump:
     def __new__(cls, openssl_functions: tuple[int, ...], /) -> Pump: ...

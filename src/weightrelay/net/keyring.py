@@ -9,7 +9,7 @@ import hashlib
 import os
 import ssl
 import zlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from enum import StrEnum
 from pathlib import Path
 from typing import Any
@@ -18,10 +18,11 @@ from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
-from weightrelay.codec.envelope import unsigned
+from weightrelay.codec.envelope import Opened, unsigned
 from weightrelay.config import Cluster
 from weightrelay.errors import BadConfig, Corrupt
 from weightrelay.net import tls
+from weightrelay.net.signatures import are_surely_signed_by
 from weightrelay.runtime.retries import Trouble
 from weightrelay.runtime.tasks import first_of
 from weightrelay.runtime.threads import DaemonThread
@@ -253,6 +254,11 @@ class Keyring:
     def verify_trainer(self, message: bytes, signature: bytes) -> None:
         if not (self._loaded and b"".join([message, signature]) in self._loaded.endorsed):
             self._verify(Role.TRAINER, message, signature)
+
+    def has_trainer_signed(self, items: Sequence[Opened]) -> bool:
+        """Checks them all in one call. If it returns False, each needs `verify_trainer`."""
+        keys = self._loaded.public_keys[Role.TRAINER] if self._loaded else []
+        return any(are_surely_signed_by(key.public_bytes_raw(), items) for key in keys)
 
     @property
     def is_rotating(self) -> bool:

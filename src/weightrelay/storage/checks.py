@@ -59,21 +59,20 @@ def open_signed_piece(
     keys: Keyring, name: PieceName, data: bytes | bytearray | memoryview
 ) -> Piece:
     """Opens a piece by the trainer's signature, which works before the manifest exists."""
-    return _check_signed(keys, name, decode_piece(memoryview(data)))
+    return open_signed_pack(keys, {name: data})[0]
 
 
 def open_signed_pack(
     keys: Keyring, pack: Mapping[PieceName, bytes | bytearray | memoryview]
 ) -> list[Piece]:
     pieces = decode_pieces([memoryview(data) for data in pack.values()])
-    return [_check_signed(keys, name, piece) for name, piece in zip(pack, pieces, strict=True)]
-
-
-def _check_signed(keys: Keyring, name: PieceName, piece: Piece) -> Piece:
-    keys.verify_trainer(piece.sealed.body_hash, piece.sealed.signature)
-    if name.compacted or piece.name != name:
-        raise Corrupt(f"that is not the trainer's piece {name}")
-    return piece
+    are_signed = len(pieces) > 1 and keys.has_trainer_signed([it.sealed for it in pieces])
+    for name, piece in zip(pack, pieces, strict=True):
+        if not are_signed:
+            keys.verify_trainer(piece.sealed.body_hash, piece.sealed.signature)
+        if name.compacted or piece.name != name:
+            raise Corrupt(f"that is not the trainer's piece {name}")
+    return pieces
 
 
 def open_piece(step: Step, index: int, data: bytes | bytearray | memoryview) -> Piece:

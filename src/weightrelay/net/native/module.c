@@ -286,6 +286,23 @@ static PyObject *empty_pool(PumpObject *self, PyObject *Py_UNUSED(none)) {
     return Py_NewRef(Py_None);
 }
 
+static PyObject *are_signed(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    const char *functions, *key, *rows;
+    Py_ssize_t functions_bytes, key_bytes, size;
+    Verifier openssl;
+    if (!PyArg_ParseTuple(arguments, "y#y#y#", &functions, &functions_bytes, &key, &key_bytes,
+                          &rows, &size))
+        return NULL;
+    if (functions_bytes != sizeof openssl || key_bytes != KEY_BYTES || size % SIGNED_BYTES)
+        return PyErr_Format(PyExc_ValueError, "an argument has the wrong length");
+    memcpy(&openssl, functions, sizeof openssl);
+    PyThreadState *state = PyEval_SaveThread();
+    bool are_good = signatures_are_good(&openssl, key, rows, size / SIGNED_BYTES);
+    PyEval_RestoreThread(state);
+    return PyBool_FromLong(are_good);
+}
+
+static PyMethodDef functions[] = {{"are_signed", are_signed, METH_VARARGS, NULL}, {0}};
 static PyMethodDef pump_methods[] = {
     {"run", (PyCFunction)run, METH_NOARGS, NULL},
     {"stop", (PyCFunction)stop, METH_NOARGS, NULL},
@@ -319,7 +336,8 @@ static bool add_type(PyObject *module, PyTypeObject **type, PyType_Spec spec) {
 }
 
 PyMODINIT_FUNC PyInit__pump(void) {
-    static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_pump", .m_size = -1};
+    static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "_pump", .m_size = -1,
+                                     .m_methods = functions};
     PyType_Spec pump = {"_pump.Pump", sizeof(PumpObject), 0, 0, pump_slots};
     PyType_Spec connection = {"_pump.Connection", sizeof(ConnectionObject), 0, 0, connection_slots};
     PyType_Spec body = {"_pump.Body", sizeof(BodyObject), 0, Py_TPFLAGS_DISALLOW_INSTANTIATION,

@@ -145,3 +145,17 @@ Ending frames_write(Connection *it, char *scratch, bool *is_blocked);
 Buffer pool_take(Pump *pump, size_t size);
 void pool_give(Pump *pump, Buffer buffer);
 void pool_empty(Pump *pump);
+
+/* signatures.c. Each row is a digest and then its signature. */
+enum { KEY_BYTES = 32, DIGEST_BYTES = 32, SIGNATURE_BYTES = 64 };
+enum { SIGNED_BYTES = DIGEST_BYTES + SIGNATURE_BYTES };
+typedef struct {
+    void *(*EVP_PKEY_new_raw_public_key)(int type, void *engine, const char *key, size_t size);
+    void (*EVP_PKEY_free)(void *key);
+    void *(*EVP_MD_CTX_new)(void);
+    void (*EVP_MD_CTX_free)(void *context);
+    int (*EVP_DigestVerifyInit)(void *context, void **inner, void *digest, void *engine, void *key);
+    int (*EVP_DigestVerify)(void *context, const char *signature, size_t, const char *data, size_t);
+    void (*ERR_clear_error)(void);
+} Verifier;
+bool signatures_are_good(const Verifier *openssl, const char *key, const char *rows, size_t count);
