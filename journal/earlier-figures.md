@@ -551,3 +551,353 @@ Run 2 has later code and much busier machines. [The journal](three-stores.md) ha
 | All hosts have swapped | 6.69 | 9.13 |
 
 On run 1's machines, a real first keyframe of 18.8 GB (`--layers 16`, without `--flat`) had crossed after 40.3 s, and was served after 45.6. At the rate of plain TCP there it would cross in 47 s, and at a true 10 Gbit/s in 15.
+
+## Before the final measurements
+
+These sections were the page of benchmarks at 3b9f1ba2, in full. A heading says "before packs" where its code is older than packs. So is the code of the long rollouts, the load into vLLM, the training steps, the cold regions, and every start except those from peers.
+"The last release" is 6cb05e6 in the stand-in's table, "the release before the last" is e7a5425, and "the first version" is 9cd58aa. [Last figures](last-figures.md) has those runs.
+
+Unless a section says otherwise, the machine is an idle 32-core AMD EPYC VM (Zen 3) with 128 GB, which has AVX2 and no AVX-512. A figure that misses its goal is in **bold**.
+
+### The stand-in before packs
+
+*Time-to-fleet* runs from the call of `publish` until the last worker answers a rollout from that version.
+
+The stand-in is a fiftieth of a model of 140 GB behind links of 10 Gbit/s. It has three regions of three workers, one core for each process, and links of 200 Mbit/s
+with round trips of 40, 90 and 150 ms. The full weights would take 112 s. The weights are synthetic, in BF16 with FP32 norms and routers, and 3% change at each step.
+A run has four deltas of 33 MB, whose changes are spread over the whole model. TLS is on, and rollouts run throughout.
+
+`make bench-fleet PROFILE=standin ARGS="--versions 5 --seed 60217 --compare stages,xor_zstd"`
+
+The three runs are from one VM, [in turn](last-figures.md#the-stand-in) with the last release and with the first version, which has no TLS.
+XOR + zstd through nginx, also with no TLS, ran once, after run 1. It took 10.14 s at the median of three deltas, and 12.94 s at worst.
+
+| | Run 1 | Run 2 | Run 3 | Goal |
+|---|---|---|---|---|
+| Time-to-fleet, median | **2.94 s** | **2.95 s** | **3.02 s** | 2.3 s: 1.3 times the slowest stage, plus two round trips |
+| Each delta, s | 2.98, 2.90, 3.26, 2.87 | 2.80, 3.43, 3.00, 2.91 | 2.87, 3.19, 2.95, 3.09 | 1.5 times the median |
+| The last release, median of three deltas | 4.51 s | 5.23 s | 4.61 s | |
+| The first version, likewise | 6.90 s | 6.91 s | 6.63 s | |
+| Times faster than XOR + zstd | **3.4** | **3.4** | **3.4** | 4 |
+| Times faster than the full weights | 38 | 38 | 37 | 25 |
+| Copies of a delta on a link | 1.00 | 1.00 | 1.00 | 1 |
+| A link's bytes over a delta's, both ways and with headers, at worst | 1.060 | 1.060 | 1.059 | 1.1 |
+| Copies that a relay sends, at worst | 1.62 | 1.63 | 1.68 | 4 |
+| The first keyframe, 1.9 GB over links ten times as fast | 22 s | 22 s | 22 s | |
+| Peak memory, MB: a worker | 5,861 | 5,848 | 5,857 | 6,080 |
+| The publisher, beside the model | 3,213 | 3,174 | 3,201 | 3,280 |
+| A store; a relay | 430; 412 | 440; 368 | 418; 421 | 500 |
+
+Every worker's bytes were right. Of 47,806 rollouts none was wrong, failed or refused. A swap cut 17 of the 569 long ones short. The longest swap took 0.3 ms, with a stand-in for the engine.
+
+#### Its stages before packs
+
+These are medians from the same runs, in seconds since the call. Coding, sending and applying overlap.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Coding has ended | 2.14 | 2.12 | 2.08 |
+| `publish` returns | 2.21 | 2.19 | 2.15 |
+| The workers have the last piece | 2.27 | 2.22 | 2.19 |
+| The last worker has swapped | 2.93 | 2.92 | 2.98 |
+
+Alone, encoding takes 1.56 s, the link 1.53 s and applying 1.42 s. Encoding takes 1.97 s while nine workers apply on the same machine, so sharing the machine explains most of the trainer's loss.
+The last worker swaps about 0.7 s after the last piece. [It waits for nothing in that time](last-piece.md): it has decoding left, and then reads every byte again.
+A VM's cores differ in speed, and the fleet waits for the slowest.
+
+#### Its faults before packs
+
+With `--scenario faults`, one node is frozen or killed in the middle of each version. This is time-to-fleet in one run on the same VM. Its median with no fault was 3.02 s, and the goal is at most 2 s more.
+
+| The node | Frozen | Killed |
+|---|---|---|
+| A store, while the trainer uploads | 3.28 s | 3.38 s |
+| A store, while it sends to relays | 3.13 s | 3.22 s |
+| A relay | 3.81 s | 4.13 s |
+| etcd's leader, just before the commit | 3.76 s | 3.84 s |
+| Another member of etcd | 3.06 s | 3.16 s |
+| A worker; the time is the others' | 2.91 s | 2.70 s |
+
+Every worker's bytes were right, and none of 43,965 rollouts was wrong, failed or refused. A frozen relay's link carried 1.45 times the delta, and a killed one's 1.13.
+
+### 141 GB with packs
+
+The model has Llama 70B's shapes. It goes from 16 trainers through three stores and two relays to one replica of 12 hosts, under rollouts and with TLS. Each is a shared EPYC VM of 8 cores.
+The link has a round trip of 150 ms and a cap of 10 Gbit/s, but **these machines carried only about 2 Gbit/s over it**, and other tenants took 62% of the slowest trainer's cores. Packets are up to 60 kB.
+
+Their disks can't hold a real keyframe, so nearly all weights have one value. A delta has its real size, 1.65 GB with 3% changed, but **a keyframe has 2.1 GB and not 94**.
+This is one run of eleven deltas, and [the journal](where-the-time-goes.md#again-with-packs) says where the time went.
+
+`python -m benchmarks.machines.large plan full --flat --deltas 11 --no-until-compacted --every-s 15 --bare-rounds 4 ...`, then `run` and `report`
+
+| | | Goal |
+|---|---|---|
+| Time-to-fleet: median; worst | **9.22**; 13.50 s | 3 s |
+| The same bytes in plain TCP over the link alone | 7.4, 5.6 and 6.2 s | |
+| Plain TCP over all of a delta's hops at once | 7.7, 8.3 and 11.4 s | |
+| Time-to-fleet over that, by medians | 1.11 | 1.3 |
+| Copies that arrive over the link: median; the first delta | 1.00; **1.25** | 1.1 |
+| Hosts' buffers checked by SHA-256; wrong | 144; 0 | |
+| Rollouts; refused | 2,173; 0 | |
+
+**A real keyframe of 94 GB** ran [once](real-keyframe.md), with each store's disk striped over eleven small machines, which set its times. It was served after 420 s, and 30 deltas and a compaction followed, with a store and a host replaced.
+Nothing was wrong or lost, and no store took over 1.3 GB of memory. The replaced host needed **350 s**. The fix for that has run only at a small size.
+
+#### Three regions before packs
+
+This run predates packs. The weights with the small keyframe go to three regions, each with such a link, two relays and a replica of 12 hosts. **Nothing was wrong or lost, but whole replicas met the goal of 10 s only 13 times of 32.**
+In the same run, plain TCP needed 6.8 and 9.3 s for a delta's bytes over the three links, and 11.4 and 12.6 s over all of its hops at once.
+
+This is one run on 61 shared VMs as they came, with quick ones as stores and relays. Versions are at least 40 s apart, and there is no compaction. A frozen node is stopped for 20 s. A destroyed one falls silent with its machine, and starts empty 20 to 29 s later.
+
+`python -m benchmarks.machines.large plan full --flat --regions 3 --replicas 3 --deltas 12 --every-s 40 --no-until-compacted --bare-rounds 3 --fault 'destroy store-1 4 600 20' ...`, then `run` and `report`
+
+Times are in seconds since the call. Those in brackets are of a replica that had lost a host, and so refused rollouts until that was back.
+
+| Version | Fault | It struck at | Share of its pieces that the node had | `publish` returns | Region 1 serves | Region 2 | Region 3 |
+|---|---|---|---|---|---|---|---|
+| 2 | None | | | 9.7 | 11.7 | 12.7 | 12.1 |
+| 3 | None | | | 7.8 | 9.1 | 10.3 | 9.7 |
+| 4 | None | | | 5.9 | 9.1 | 8.6 | 9.1 |
+| 5 | A store is destroyed | 2.7 | 39% | 6.9 | 9.7 | 9.1 | 10.9 |
+| 6 | A second store is frozen, while the first is still refilling | 2.8 | 37% | **31.2** | **31.9** | **31.6** | **31.7** |
+| 7 | A relay of region 2 is destroyed | 3.4 | 37% | 7.3 | 8.9 | 10.3 | 9.1 |
+| 8 | A relay of region 3 is frozen | 4.5 | 36% | 7.4 | 8.5 | 8.5 | 10.5 |
+| 9 | A host of region 2 is destroyed | 2.3 | 30% | 5.9 | 7.9 | (37.4) | 8.2 |
+| 10 | The first host of region 3 is frozen | 3.6 | 29% | 8.2 | 10.4 | 10.2 | (25.9) |
+| 11 | A store, a relay of region 1 and a host of region 2 are frozen | 2.5 to 3.4 | 28 to 38% | 8.5 | 12.7 | (23.9) | 11.7 |
+| 12 | A store, a relay of region 3 and the first host of region 1 are destroyed | 3.3 to 4.4 | 28 to 38% | 7.4 | (48.0) | 10.2 | 13.9 |
+| 13 | None, but that store and that relay are still refilling | | | 14.1 | 14.6 | 14.3 | 14.8 |
+
+- All 468 buffers of the hosts had the trainer's bytes, and each of the 22,586 stored files ended unchanged on all three stores. Both checks are by SHA-256, in code that the system doesn't share.
+- Whole replicas answered 19,719 rollouts, and refused none. Every answer's version and hash were right. Their tokens were not recomputed.
+- A delta arrived over the links 1.001 to 1.005 times, but up to 1.11 times if a relay was struck. The stores sent it 1.08 to 1.35 times, with what was dropped.
+- A store or a host that starts empty has only the small keyframe to fetch here, and would need longer with a real one.
+
+[The journal](three-regions.md) says where the seconds went.
+
+### 900 workers before packs
+
+The count is real, and the size is not: the model is 28 MB, a delta 0.33 MB, and each of three links 2 Mbit/s. The workers share 24 cores, and each is asked once a second.
+A run has five deltas, and replaces 90 workers with empty ones. Control traffic is shaped on the links, and not on the NICs.
+
+`make bench-fleet PROFILE=fleet900 ARGS="--versions 4 --seed 4409 --precision bf16 --concentrated-every 0 --compare none"`
+
+| | Run 1 | Run 2 | Run 3 | Goal |
+|---|---|---|---|---|
+| Time-to-fleet: median; worst | **6.46**; 6.78 s | **6.58**; 6.92 s | **6.57**; 6.65 s | no slower than the next row |
+| The release before the last, run alternately | 6.29; 6.44 s | 6.23; 6.75 s | 6.06; 6.47 s | |
+| Copies of a delta on a link | 1.00 | 1.00 | 1.00 | 1 |
+| A link's bytes over a delta's, both ways and with headers, at worst | **1.121** | **1.124** | **1.126** | 1.1 |
+| The same, only towards the region | 1.078 | 1.073 | 1.073 | |
+| Copies that a relay sends, at worst | 2.12 | 2.10 | 2.10 | 4 |
+| A replaced worker serves, at worst | 45 s | 45 s | 46 s | 90 s |
+
+A fourth run, with `--versions 3 --scenario destroyed`, replaces no workers. It twice destroys a store and a relay together in mid-transfer, with their disks.
+Those versions took 6.49 and 6.71 s, beside 6.53 and 6.39 s with no fault, and each arrived once in each region. Until the replacements had caught up, 40 s later, the worst link carried **1.25 and 1.50** times the delta's bytes.
+
+Every worker's bytes were right. Of 669,144 rollouts in the four runs, none was wrong, failed or refused.
+
+### Cold regions, crowds and waves
+
+The model is 28 MB, the link 2 Mbit/s and each NIC 5. The keyframe needs 74.7 s of the link, or 83 with three deltas and packet headers. The times include starting the processes, on 20 cores that other work kept busy. Every worker's bytes were right.
+
+`python -m benchmarks.cold --workers 100`, as root. Add `--serving 10` for a region that is running.
+
+| | The last worker serves after | Goal | Copies over the link |
+|---|---|---|---|
+| A cold region of 10, three runs | **97.6 to 97.9 s** | 97.1 s | 1.00 |
+| A cold region of 100, two runs | **103.9 and 105.7 s** | 97.1 s | 1.00 |
+| 290 new workers beside 10, two runs | 81.4 and **91.1 s** | 90 s | none of the keyframe |
+| 100 of 300 workers and a relay replaced at once, one run on an idle 32-core VM | 49.7 s | 60 s | |
+
+In the last row the survivors' time-to-fleet rose by a tenth, and none refused. Its command is `python -m benchmarks.fleet --profile fleet900 --scenario wave --rest 3`.
+With 700 MB and [each worker on its own machine](wave-on-machines.md), the last newcomer served after 52.6 s. The survivors' median rose by **31%**, against a goal of a fifth, and their worst version took 5.5 s.
+
+### The link with packs, in one run
+
+This is the full size of a delta of 140 GB. It goes from three stores to two relays over a round trip of 150 ms. All five share one disk, and the link is emulated on the same machine.
+Each node has cores of its own. The figures are from one run with three rests, and those with packet loss from [earlier code](packs-and-patches-timed.md#the-link).
+
+`python -m benchmarks.link.delta 3 3 3`, whose numbers are the rests in seconds
+
+| | On new connections | After 3 s of rest | Goal |
+|---|---|---|---|
+| One relay or the other has every piece, so workers can take it | 2.44 s | 1.80, 1.82, 1.79 s | |
+| Both have checked and offer all of it | **2.73 s** | **1.84, 1.93, 1.84 s** | 2.5 s; 1.8 s |
+| The same with `--loss 0.001` | 2.83 s | 2.09, 2.13 s | 2.2 s after a rest |
+| Copies sent | **1.11**, and 0.03 to warm the connections | 1.05 | 1.1 |
+
+### A first keyframe before packs
+
+A model of 6 GB, whose keyframe has 4 GB, crosses 2 Gbit/s and 150 ms to two workers. It ran once, and every byte was right.
+
+`python -m benchmarks.link.first_keyframe --size 6GB --gbit-per-s 2`
+
+| | | Goal |
+|---|---|---|
+| From the call of `publish` until both serve | 20.2 s, **1.21** times its 16.7 s on the link | 1.2 times |
+| An event loop's seconds for each GB: a store; a relay; a worker | 0.39; 0.52; **0.89** | 0.6 |
+
+A worker's loop also answers the benchmark, up to 20 times a second.
+
+### Forwarding before packs
+
+A node with four cores receives, checks and forwards pieces of their real size, with TLS, on loopback and with no disk. It ran three times, alternately with the last release,
+on cores of its own on a busy Zen 5 VM with AVX-512. On Zen 3, [earlier code](#what-one-node-forwards) had about half this speed, and missed every goal.
+
+`taskset -c 0-7 python -m benchmarks.forwarding --against CHECKOUT`
+
+| | Pieces of 1.4 MB | Of 11 MB | Goal |
+|---|---|---|---|
+| Gbit/s | **20.1, 18.0, 17.3** | 26.7, **24.1**, 25.6 | 25 |
+| The last release's | 1.8, 2.2, 2.5 | 2.4, 4.0, 3.1 | |
+| Times faster, by medians | 8.2 | 8.3 | 6 |
+| Processor seconds for a GB | **1.38, 1.51, 1.56** | 1.15, 1.29, 1.19 | 1.3 |
+| The last release's | 4.86, 3.93, 3.49 | 3.46, 2.17, 2.81 | |
+
+### Publishing before packs
+
+Each row is one run of three deltas. The stores share one disk, as real ones don't.
+
+`python -m benchmarks.ranks --versions 3 OPTIONS`
+
+| Options | Weights | `publish`: median (range) | | Goal |
+|---|---|---|---|---|
+| `--hidden 6144 --layers 1` | 0.96 GB | 0.88 s (0.84 to 1.09) | | |
+| `--hidden 6144 --layers 16 --ranks 16` | 15.4 GB | 2.17 s (2.12 to 2.38) | **2.5 times** one rank's | 1.5 times |
+| `--layers 7 --threads 16 --kernel --resume`, with `TMPDIR=/dev/shm` | 12 GB | 0.91 s (0.91 to 1.05) | **67%** of the bare kernel's speed | 85% |
+
+The 16 ranks had coded their shards after 1.74 s, and bare writes of that delta's three copies take this disk 1.56 s.
+In the last row the stores keep their pieces in memory. There, `resume` from a checkpoint two versions old took 2.06 s. That is 2.3 times a publish, against a goal of 3, and the next publish took 0.95 s.
+
+#### Streams and snapshots
+
+`python -m benchmarks.streams --layers 7 --ranks 8 --threads 3 --versions 2` ran once, on 12 GB. A bare copy of a rank's shard took 0.34 s.
+
+| Eight ranks publish | The trainer is blocked | The version is committed | Goal |
+|---|---|---|---|
+| A state dict | 0.69 s | 0.83 s | |
+| A state dict, with a snapshot | 0.35 s | 1.16 s | blocked for 1.5 times the bare copy |
+| A stream that brings each rank its own tensors | 0.96 s | **1.24 s** | committed in 1.2 times the state dict's time |
+| A stream that brings every rank every tensor | 1.51 s | **1.62 s** | the same |
+| That stream, with a snapshot | **0.77 s** | 1.60 s | blocked for 1.5 times the bare copy |
+
+### Many tensors before packs
+
+`python -m benchmarks.experts` publishes 287 MB in 100 tensors and in 140,000. These are the seconds from the call until a worker serves a delta: the median and the range of one run.
+The whole cluster had 8 cores of a busy Zen 5 VM. The goal is at most 1 s more for the many.
+
+| Given as | 100 tensors | 140,000 |
+|---|---|---|
+| numpy arrays | 0.44 (0.33 to 0.55) | 0.82 (0.65 to 0.98) |
+| A state dict | 0.35 (0.27 to 0.38) | **1.42** (1.06 to 1.58) |
+| FP32 masters | 0.42 (0.33 to 0.45) | **2.06** (2.03 to 2.58) |
+| A folder | 0.44 (0.38 to 0.62) | **2.19** (2.00 to 3.27) |
+| A module | 0.45 (0.37 to 0.57) | **3.13** (2.90 to 3.45) |
+
+### Swaps under long rollouts
+
+vLLM serves a model of 135M parameters on 4 cores of a busy EPYC VM. It runs 16 rollouts at once, of about 400 tokens, and most outlast a step.
+Steps take 18 s and `drain_s` is 2, a fifth of the usual. Each row is four runs of three swaps.
+
+`python -m benchmarks.engine_swaps vllm --rollouts paused --swaps 3`, and the same with `cut`
+
+| At a swap, a rollout is | Idle beyond the load of 0.2 to 0.3 s | Idle | Empty slots | Prefill again | Engine's time wasted |
+|---|---|---|---|---|---|
+| paused, with `across_versions` | 0.03 to 0.04 s, against a goal of 0.25 | 1.5 to 1.8% | 0.2 to 0.3% | 10.6 to 13.1% | 12.3 to 15.1% |
+| drained, cut, and continued by `segments` | 0.04 to 0.15 s | 1.7 to 2.0% | 0.7 to 1.1% | 10.4 to 15.6% | 13.2 to 18.3% |
+
+Computing the caches again is most of the cost either way, and a CPU is slow at it. No GPU has been measured.
+With `--check --dtype float32`, each of 8,820 tokens had the logprob of a fresh server on its span's version, within 7e-6.
+
+### The first patched swaps
+
+Each command ran once, with 3% of the weights changed. vLLM ran on eight threads of a CPU, under traffic, and its bits and logprobs equalled a fresh server's.
+
+| Command | Figure | Result | Goal |
+|---|---|---|---|
+| `python -m benchmarks.swaps` | vLLM's pause at 1.6 GB: the median and the worst of 20 patches | 0.142 s; 0.241 s | 0.15 s |
+| | Its pause for a full load | 1.10 s | three times as long |
+| `python -m benchmarks.one_copy --size-gb 12 --threads 16 --no-dense` | The time until the patch is proved | 0.71 to 0.79 s, or **72%** of the bare kernel's speed | 85% |
+| | The worker's peak memory, beyond 1.15 times the model | 0.25 GB | 0.5 GB |
+
+### A load into vLLM
+
+One rank on one core of a busy EPYC VM, in milliseconds: the median and the range of 10 to 30 loads. vLLM's own reload gets tensors that are already in its process.
+
+`python -m benchmarks.vllm_loads small`, and the same with `experts` and `large`
+
+| Model | Our load | The same through a new mapping | vLLM's reload |
+|---|---|---|---|
+| 290 MB in 273 tensors | 340 (285 to 441) | 406 (331 to 569) | 321 (279 to 418) |
+| 517 MB in 1,611, with experts | 846 (653 to 957) | 914 (680 to 1,087) | 841 (612 to 1,013) |
+| 1,120 MB in 57 | 2,207 (2,002 to 2,358) | 2,244 (2,150 to 2,451) | 2,223 (2,013 to 2,506) |
+
+### Starts and joins at 12 GB
+
+A worker has 12 GB and 16 threads, and the nodes' disks and the checkpoint are in memory. Times run from the start of its process, and each is the median of three starts in one run. Every byte was compared.
+The projections scale only [the parts that grow](joins.md).
+
+`python -m benchmarks.starts --size-gb 12 --threads 16 --folder /dev/shm`
+
+| | 12 GB | Goal | Projected to 140 GB | Goal at 140 GB |
+|---|---|---|---|---|
+| A restart that has missed no version | 1.31 s (1.31 to 1.33) | 3.3 s | 7 s | 15 s |
+| With `--from` the first version, 10 versions later | 5.46 s (5.37 to 5.64) | 10.9 s | 55 s | |
+| With nothing, from two relays | **8.26 s** (8.26 to 11.43) | 3.3 s | **88 s** | 39 s, and 90 are promised |
+| With nothing, from one peer | **4.03 and 4.30 s** | 2.4 s | **38 to 41 s** | the same |
+| With nothing, from two peers | **4.91 and 4.21 s** | 2.4 s | **41 to 49 s** | the same |
+
+- The rows for peers are two starts each, from a later run with `--only-joins`. Their goal is 5 GB/s, and their projections scale all of the time after the worker listens. On 8 threads and into memory that had just been used, they took 4.11 and 3.76 s, where the goal is 4. [The journal](join-speed.md) says what limits them.
+- A restart's goal is 1.5 times the hashing (0.23 s by itself), plus 3 s.
+- That of `--from` is 1.5 times reading the file (0.40 s) and applying the deltas (0.49 s each), plus 3 s.
+- A join's is 1.3 times the slower of its NIC and its cores. It ran on loopback, so the NIC's 2.55 s are computed for 25 Gbit/s. The worker used about 30 s of processor time, which is 1.9 s of its cores.
+
+### The codec at every density
+
+`make bench-codec ARGS="--folder DIR --size 200MB --seed 1"`
+
+The real columns are five checkpoints of 3.5 MB from one GRPO run, which are not in this repository. Their pairs are 1, 2, 4 and 12 steps apart. The others are synthetic.
+
+| Changed | real, 1.5% | real, 2.3% | real, 3.8% | real, 10% | 0.5% | 1.5% | 3% | 10% | 30% | 80% |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Bits for each change | 6.59 | 6.16 | 5.73 | 4.92 | 7.12 | 6.56 | 6.11 | 5.16 | 4.46 | 4.94 |
+| Over the entropy | 4.7% | 3.4% | 2.6% | 1.6% | **11.7%** | 5.7% | 3.6% | 1.9% | 1.3% | 1.6% |
+| XOR + zstd-1's bits | 20.96 | 20.09 | 18.69 | 15.85 | 20.69 | 20.60 | 19.11 | 15.51 | 11.35 | 8.36 |
+| ZipNN's | 135.46 | 88.79 | 56.34 | 23.31 | 393.72 | 136.84 | 69.93 | 23.26 | 10.41 | 7.45 |
+
+The entropy is that given the base's exponent, and the goal is to be within 10% of it. At 3% changed a delta is 1.1% of the model. A keyframe of the real weights is 66.7% of their size, and zstd-1's is 78.2%.
+
+The speeds are GB of synthetic weights a second, to encode / apply, without hashing. They are from one run, on one core of its own on a busy Zen 5 VM. [Zen 3 is slower](last-figures.md#the-codec).
+A speed is bold where it is below XOR + zstd's.
+
+| Changed | 0.5% | 1.5% | 3% | 10% | 80% | A keyframe |
+|---|---|---|---|---|---|---|
+| AVX-512 | 3.29 / 5.29 | 4.17 / 6.10 | 4.35 / 6.27 | 3.85 / 5.91 | 1.47 / 3.14 | 2.57 / 4.32 |
+| AVX2 | 3.11 / **4.17** | 3.68 / 4.93 | 3.69 / 5.01 | 2.91 / 4.63 | 0.98 / 1.67 | 2.55 / 4.25 |
+| The portable kernel, which arm64 runs, on x86 | **2.13** / **3.10** | 2.39 / 3.60 | 2.43 / 3.48 | 1.74 / 3.16 | 0.46 / **1.09** | 2.53 / 4.28 |
+| XOR + zstd-1 | 2.99 / 4.29 | 1.66 / 2.85 | 1.06 / 1.79 | 0.52 / 1.18 | 0.30 / 1.17 | |
+
+Fireworks' arc_v3 needs 1.68 times our bytes at its smallest, so **the goal of twice is missed**. At its quickest it needs 1.94 times our bytes, 13 times our processor time to encode, and 2.1 times to apply. That is [one run](peers.md#fireworks-arc_v3) on busy cores, with `--only synth --changed 0.03 --size 1GB --seed 1`. On larger tensors its encoding takes 7.6 times ours.
+
+### How much a step changes
+
+`make example ARGS="--learning-rate X"`, on six cores of a Sapphire Rapids Xeon: 25 steps of GRPO on SmolLM2-135M, a 4-bit release dithered back to BF16. Each rate ran once.
+[The journal](example.md) has the rewards.
+
+| Learning rate | 1e-5 | 4e-5, the default | 1.6e-4 |
+|---|---|---|---|
+| Weights that a step changes, mean | 1.8% | 5.2% | 15.4% |
+
+### What had not been measured again
+
+The links lead to measurements of earlier code.
+
+- **140 GB in 3 s** has never been reached. No run has had machines that fill 10 Gbit/s.
+- **1 TB in 15 s** has not been reached. With all nodes on one machine and their disks in memory, such a delta took [19.6 s](terabyte-timed.md#after-the-link-kept-up-with-the-uploads) in one run of `python -m benchmarks.terabyte --runs 1`.
+- [A whole worker](#a-whole-worker) of 20 GB beside its bare kernel, and [the delta of 1.6 GB](#a-delta-of-16-gb-over-10-gbits) after a long rest. Both missed their goals.
+- [The whole path at a true 10 Gbit/s](#at-full-speed-7-gb-over-10-gbits), which missed its goals too.
+- [A region that catches up](#on-separate-machines), and the mesh [beside libtorrent](#beside-libtorrent).
+- Time-to-fleet of [25 versions with compactions](#on-other-vms), of [dense deltas](#uneven-and-dense-deltas), and [with packet loss, with a bucket, beside shardcast or over 500 versions](#not-measured-again-with-the-mesh).
+- [What the gateway adds](#the-gateway-and-the-engines) to a request, and the pause at a swap in engines other than vLLM.
