@@ -171,6 +171,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [tail](tail.md): 300 versions among losses, rival traffic, joins and faults, and why the slowest were slow
 - [wave-on-machines](wave-on-machines.md): a third of 300 workers on their own machines is replaced at once
 - [trees-measured](trees-measured.md): every figure of the fan-out that the mesh replaced
+- [final-figures](final-figures.md): every run behind the newest figures, and how the projections were made
 - [earlier-figures](earlier-figures.md): the figures of earlier code, and the details that the page of benchmarks leaves out
 - [cost-of-correctness](cost-of-correctness.md): what the fixes of the bugs below cost in time
 - [soak](soak.md): whether anything grows over 500 versions

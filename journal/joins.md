@@ -63,7 +63,7 @@ The aim is 1.5 times the reading and the deltas, and 3 s. We did not time those 
 
 ## What an independent try found
 
-[At 12 GB](../docs/benchmarks.md#starting-a-worker), a restart and `--from` meet their aims, and a join takes 2.5 to 3.4 times its aim. It projects to 88 s from two relays and 125 s from one peer,
+[At 12 GB](earlier-figures.md#starts-and-joins-at-12-gb), a restart and `--from` meet their aims, and a join takes 2.5 to 3.4 times its aim. It projects to 88 s from two relays and 125 s from one peer,
 so the 75 and 110 s above were too hopeful. Two peers project to 96 s.
 
 **Why two peers give so little.** They share the pieces about evenly, so the scheduler is not at fault. We timed only the filling of a buffer of 4 GB, with the variants in turn, in three rounds. Two runs on memory that the VM had never touched (6.6 s from one peer and 4.2 from two) are not in the table.

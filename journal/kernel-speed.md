@@ -96,7 +96,7 @@ Processor time is steadier. A throwaway C program made the same calls on 600 MB 
 | 128 bits | 0.43–0.49 → 0.74–0.85 (1.65) | 0.47–0.51 → 1.03–1.18 (2.14) |
 
 Without hashing, at 3%, the loops for 128 bits encode at 1.38 to 1.48 times the speed of XOR + zstd-1, and
-apply at 1.32 to 1.45. [The benchmarks](../docs/benchmarks.md#the-codec) have the other densities.
+apply at 1.32 to 1.45. [Earlier figures](earlier-figures.md#the-codec-at-every-density) have the other densities.
 
 The only idle machine that we had was an older EPYC (family 25) without AVX-512. The same command with
 `--size 1.5GB`, again in turn and three times each:

@@ -164,6 +164,9 @@ Our lead depends on how the peer is run:
   arc_v3's smallest is 1.72 times that. It would take a model of the changes that knows more than the exponent.
 - Real checkpoints were not raced.
 
+Three later runs at 500 MB, on an idle 32-core VM, gave 1.72 times our bytes at arc_v3's smallest setting and 1.97 times at its quickest.
+We encoded 17 to 20 times and applied 1.7 to 1.8 times as fast as its quickest. **So on idle cores the aim of twice is missed in applying too,** and is met only in encoding.
+
 ### NeMo RL's sparse delta refit
 
 We ran commit `d8a3a32d9db788393a812e56f3b6469c39786442` from source, with torch 2.13 on the CPU. Neither

@@ -8,7 +8,7 @@ On one machine a delta has 10 MB and crosses in 0.3 s. That can't show a timeout
 The trainer needs 16 machines of 32 GiB, and each region's replica 12. With three stores and six relays, 61 machines of 8 cores are the fewest, beside three of one core for etcd.
 
 **The answer: nothing was wrong or lost, but the 10 s were missed.** Whole replicas met them 13 times of 32. A delta took 9.1 to 12.7 s before any fault, and plain TCP needed 11.4 and 12.6 s for the same hops.
-One fault added at most about 2 s. Two stores that were of no use at once made one version take 32 s. [The benchmarks](../docs/benchmarks.md#three-regions-under-faults) have every version.
+One fault added at most about 2 s. Two stores that were of no use at once made one version take 32 s. [Earlier figures](earlier-figures.md#three-regions-before-packs) have every version.
 
 ## The method, and what was wrong with the first one
 
