@@ -22,13 +22,29 @@ These are the seconds until both relays offer the delta, with the copies that we
 
 **Every run without loss misses its target in time,** and the first delta also misses that in copies. With loss, two runs of three meet the 2.2 s after a rest.
 
+## Patches and joins
+
+Each command ran once at 3b9f1ba2, and every byte was right.
+
+| Command | Result | Target |
+|---|---|---|
+| `benchmarks.swaps`, with 1.6 GB, 8 threads and 20 patches | The median pause was **0.155 s**, of which the ranks took 0.086, and the worst was 0.206. A full load took 1.09 s. No rollout failed. The VM's host withheld 25 processor seconds. [An earlier run](vllm-patches.md#the-pause-on-an-idle-machine) gave 0.142 s. | 0.15 s |
+| The same | The proof took 1.60 s, and staging ended 0.14 s after it, which is 9%. The host's memory was 2.07 GB. | A tenth |
+| `benchmarks.one_copy --size-gb 12 --threads 16 --no-dense` | The bare proof took 0.54, 0.52 and 0.52 s. The worker had proved the patch after 0.66, 0.79 and 0.73 s, which is **72%** of that speed, and the load began after 0.67, 0.81 and 0.75 s. | 85% |
+| The same | The peak memory was 1.15 models and 0.26 GB. | 0.5 GB more |
+| `benchmarks.starts --size-gb 12 --threads 16 --only-joins --repeats 1 --folder /dev/shm` | A join from two peers took 5.50 s, with 48 processor seconds in the kernel. That is **2.18 GB/s**, or 2.58 once the worker listened. Into used memory it took 4.21 s. | 5 GB/s |
+| The same | On 8 threads and into used memory it took 4.17 s, which is **2.9 GB/s**. | 3 GB/s |
+| `benchmarks.starts --size-gb 6 --threads 8 --only-joins --repeats 1 --nic-gbit 10 --folder /dev/shm` | A join took 4.78 s from one peer and 4.73 s from two, and the worker listened after 0.8 s. The peers sent 0.72 of the size, which is 4.32 GB and 3.46 s of the NIC. So it took 1.14 times that once it listened, and **1.37** times from its start. | 1.15 |
+
+The join had reached 2.63 GB/s on another VM. [The fix for the tail](tail.md#the-worst-cause-a-new-workers-second-buffer) does not explain the difference, since it does nothing in this command.
+
 ## How the projections were made
 
 | At 140 GB | From | By |
 |---|---|---|
-| A patch is verified in 8.5 s. | [0.71 to 0.79 s at 12 GB](proof-speed.md#a-whole-worker) | The ratio of the sizes. The link and the engine's swap are not included. |
-| A host takes 1.15 times the model. | [That and 0.25 GB at 12 GB](packs-and-patches-timed.md#the-rest) | Taking the excess as fixed. It was 0.20 GB at 0.5 GB and 0.22 at 4 GB, so it may reach about 0.8 GB, which is 1.16 times in all. |
+| A patch is verified in 8.5 s, and the load begins after 8.7 s. | The medians at 12 GB above | The ratio of the sizes. The link and the engine's swap are not included. |
+| A host takes 1.15 times the model. | That and 0.26 GB at 12 GB | Taking the excess as fixed. It was 0.20 GB at 0.5 GB and 0.22 at 4 GB, so it may reach about 0.8 GB, which is 1.16 times in all. |
 | Eight ranks are blocked for 4.1 s. | [0.35 s at 12 GB](earlier-figures.md#streams-and-snapshots) | The ratio of the sizes. Each rank copied 4.3 GB/s, so 0.5 s would need 66 ranks that each keep that rate. |
-| A join takes 38 to 49 s from peers, and 88 s from relays. | [Starts at 12 GB](earlier-figures.md#starts-and-joins-at-12-gb) | Scaling the time after the worker listens. They ran on loopback. |
+| A join takes 38 to 55 s from peers, and 88 s from relays. | The join above, and [earlier starts at 12 GB](earlier-figures.md#starts-and-joins-at-12-gb) | Scaling the time after the worker listens. They ran on loopback. |
 | A restart takes 7 s, or 19 s after a missed version. | The same, and [older runs](joins.md#a-restart) | Scaling the parts that grow. Both predate packs, and the second was not timed again with the quicker proof. |
 | A third of a region is replaced in 49.7 s. | [One run with 28 MB](join-speed.md#a-wave-of-preemptions) | Shrinking every NIC and link with the model. That leaves the cores almost nothing to decode or hash, so a real wave may be slower. |

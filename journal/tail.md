@@ -92,4 +92,8 @@ Our guess that a thread of low priority would cost nothing was wrong for version
 
 Joins of 1.5 GB from two peers took 7.3 to 8.0 s with the change, and 7.6 to 10.3 s without, in alternate runs of `benchmarks.starts --only-joins` on three cores of a busy VM. A join that fills 16 cores has not been timed with it.
 
+[A later join of 12 GB](final-figures.md#patches-and-joins) on 16 cores ran at 2.18 GB/s, against 2.63 before the change. Those are single runs on different VMs, and we first took the difference for the change's cost, which workers with one buffer would not pay.
+That benchmark's worker has no engine, so it does have two buffers. But `--only-joins` publishes only version 1, for which no pages are taken early. So that command can't show what the change costs as it now stands.
+The likelier cause is memory that the VM had never touched: the slow join spent 48 processor seconds in the kernel, and one into used memory took 4.21 s in place of 5.50.
+
 We did not try taking all the pages before the first swap, which would have made every join longer by the same seconds.
