@@ -41,7 +41,9 @@ COMPACTED = 1 + KEYFRAME_EVERY
 @pytest.fixture(params=["e7a5425", "6cb05e6"])
 def stored(request: pytest.FixtureRequest, tmp_path: Path) -> Path:
     with tarfile.open(Path(__file__).parent / f"stored/{request.param}.tar.xz") as archive:
-        archive.extractall(tmp_path, filter="tar")
+        # The Python 3.11.2 of Debian 12 has no filters, and so no argument for them.
+        archive.extraction_filter = getattr(tarfile, "tar_filter", None)
+        archive.extractall(tmp_path)
     return tmp_path
 
 
