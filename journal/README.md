@@ -153,8 +153,6 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [kept-versions](kept-versions.md): a rollback's hold, the versions that it needs, and a slow compaction
 - [mistakes](mistakes.md): one mistaken publish must not reach every engine
 - [first-use](first-use.md): the README followed to the letter, and each stumble
-- [upgrades-checked](upgrades-checked.md): the data and programs of four earlier releases under this one, and a run without root
-- [the-manual](the-manual.md): what a model understood from four pages, and the sentences that misled it
 
 **Measuring it**
 
@@ -195,6 +193,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [first-use](first-use.md): a try from the README alone, its verdict and its stumbles
 - [upgrades-checked](upgrades-checked.md): the data and programs of four earlier releases under this one, and a run without root
 - [the-manual](the-manual.md): what a model understood from four pages, and the sentences that misled it
+- [final-checks](final-checks.md): the scripts that reproduce earlier bugs, each with its verdict
 
 **Bugs**
 
