@@ -437,6 +437,11 @@ Both breaches came of checks that knew only one engine. Each change applies only
 - In run 50, short requests got the new version at once, from an engine that had no rollout to drain. D68 requires that, so E3 now says so. They must still finish within 2 s.
 - In run 51, a frozen engine kept the buffer, as it may for 13 s, and a version took 9.4 s. E2's check of a prompt swap applies only where no fault was, and it now counts that engine as one. The same record then held.
 
+A review then tightened two of these changes, and ran each once on three cores. No promise was broken.
+
+- E2's check had skipped every version beside any failed engine. It now allows 13 s more beside an engine that hangs, and nothing more beside one that is dead or fails its load. That gave 30 cases for 27, in `several_engines` with seed 738111.
+- With two buffers, `hostile_gateway` no longer covered an engine's default settings. `hostile_gateway_with_one_buffer` does, without the pins (seed 191367).
+
 ## How long it takes
 
 In seconds, with the cluster's start: 204 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.

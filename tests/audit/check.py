@@ -1639,8 +1639,12 @@ class Checker(History):
                 )
         for v, worker in itertools.product(self.versions if self.spanned else (), self.workers):
             a, b = v["t"], v["t"] + DRAIN_S - 1
+            is_spanned = any(e["w"] == worker and e["t0"] < a and b < e["t"] for e in self.spanned)
+            hangs = (e for e in self.of["ailed"] if e["how"].startswith(("freeze", "hang")))
+            if any(e["w"] == worker and e["t0"] < b and a < e["t"] for e in hangs):
+                b += 1.3 * DRAIN_S  # An engine that hangs may keep the buffer for so long.
             if (
-                any(e["w"] == worker and e["t0"] < a and b < e["t"] for e in self.spanned)
+                is_spanned
                 and not any(
                     e["t"] - e["t0"] > 2 and e["t0"] < b and a < e["t"]
                     for e in self.admissions[worker]
@@ -1648,10 +1652,6 @@ class Checker(History):
                 )
                 and not any(self.had(worker, a) < it <= v["tag"] for it in unlike)
                 and not self.faults_in(a - LEASE_S, b)
-                # An engine that hangs is a fault too, which may keep the buffer for 13 s.
-                and not any(
-                    e["w"] == worker and e["t0"] < b and a < e["t"] for e in self.of["ailed"]
-                )
             ):
                 took = self.got(worker, v["tag"]) - a
                 self.expect(

@@ -384,7 +384,7 @@ async def hostile_clients_of(r, path):
     fault, end = r.note_fault("hostile", what="clients"), now() + 70
     async with r.training():
         while now() < end:
-            for _ in range(20):
+            for _ in range(20 * r.has_readers):
                 r.pin(pinned, 30)
             await together(
                 *(hostile.post(r, slow, path, hostile.trickle(), 15) for _ in range(100)),
@@ -409,4 +409,10 @@ async def hostile_clients(r):
 @scenario(150, regions=1, workers=4, megabytes=14, speed=2, engine=True, attach=True)
 async def hostile_gateway(r):
     """The same, through the gateway."""
+    await hostile_clients_of(r, "/v1/completions")
+
+
+@scenario(150, regions=1, workers=4, megabytes=14, speed=2, engine=True)
+async def hostile_gateway_with_one_buffer(r):
+    """The same under an engine's default settings, which allow no pins."""
     await hostile_clients_of(r, "/v1/completions")
