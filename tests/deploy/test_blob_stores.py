@@ -1,15 +1,16 @@
 """One contract for every blob store: a disk, and a bucket on a real S3 server."""
 
+import fcntl
 import secrets
 import socket
 import subprocess
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
-from unittest.mock import Mock
+from typing import Any, NamedTuple
+from unittest.mock import Mock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -321,6 +322,20 @@ def test_a_server_that_is_not_running_keeps_its_ports() -> None:
     name = secrets.token_hex(8)
     with s3.reserved(name, "127.0.0.2") as dead, s3.reserved(name, "127.0.0.3") as other:
         assert other.port != dead.port
+
+
+def test_ports_that_are_let_go_during_a_claim_get_only_one_new_owner() -> None:
+    name, flock = secrets.token_hex(8), fcntl.flock
+    with ExitStack() as last, ExitStack() as stack:
+        last.enter_context(s3.reserved(name, "127.0.0.2"))
+
+        def lock_late(file: Any, operation: int) -> None:
+            last.close()
+            flock(file, operation)
+
+        with patch("fcntl.flock", lock_late):
+            first = stack.enter_context(s3.reserved(name, "127.0.0.3"))
+        assert stack.enter_context(s3.reserved(name, "127.0.0.4")).port != first.port
 
 
 def test_the_server_leaves_no_log_files_outside_its_folder(tmp_path: Path) -> None:

@@ -126,7 +126,10 @@ def _take(first_port: int, claim: ExitStack) -> bool:
         return False
     path = Path(f"/tmp/{_NAME}-s3-{first_port}.lock")
     try:
-        fcntl.flock(claim.enter_context(path.open("ab")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+        fcntl.flock(file := claim.enter_context(path.open("ab")), fcntl.LOCK_EX | fcntl.LOCK_NB)
+        # The last owner may have deleted the file meanwhile, and a lock on that excludes nobody.
+        if not os.path.samestat(os.fstat(file.fileno()), path.stat()):
+            return False
     except OSError:
         return False
     claim.callback(path.unlink, missing_ok=True)
