@@ -13,4 +13,5 @@
 **Cost.** A check can still take two timeouts, one for its turn and one for the answer.
 
 **What status doesn't cover.** The same test found that a replica's first host stays ready while another host's loader is dead, and that a restarted worker is ready before any loader has connected. No rollout is wrong, since every rank calls `check()`.
-The manual now says so, and nothing was changed. If a host told its replica of that refusal, the replica would also refuse the pin that a new loader needs.
+If a host told its replica of that as a refusal, the replica would also refuse the pin that a new loader needs. So the hosts pass it on in a field of its own, which only `/readyz` and the status read, and all of them now report it.
+The restart is still open, with an expected failure in `tests/cluster/test_loader.py`. A fix needs a record on disk, and a way for an operator to clear it when the loaders are gone for good.

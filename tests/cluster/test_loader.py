@@ -11,6 +11,7 @@ from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay import Stale
 from weightrelay.config import Settings
+from weightrelay.local.launcher import LocalCluster
 from weightrelay.protocol.freshness import MAX_BEHIND
 
 WORKER = "us-worker-1"
@@ -108,3 +109,55 @@ def test_a_program_loads_again_once_its_buffer_is_found_rotten(
         wait_until(lambda: answer() == last.hash, "a rollout to be admitted")
         with pytest.raises(Stale, match="has not come"), loader.next(timeout_s=0):
             pass
+
+
+def _shows(local: LocalCluster, host: str, state: str, reason: str = "") -> bool:
+    said, is_ready = local.status(host), local.probe(host).answers("/readyz")
+    is_as_asked = said["state"] == state and reason in (said.get("reason") or "")
+    return is_as_asked and is_ready == (state == "serving")
+
+
+def _load(loader: Any) -> None:
+    with loader.next(timeout_s=60):
+        pass
+
+
+def test_no_host_of_a_replica_is_ready_while_one_has_lost_its_loader(launch: Launch) -> None:
+    local = launch(settings=Settings(), hosts_per_replica=3)
+    hosts = [node.name for node in local.cluster.workers]
+
+    def all_show(state: str, reason: str = "") -> None:
+        wait_until(lambda: all(_shows(local, it, state, reason) for it in hosts), state)
+
+    with (trainer := Trainer(local, 100_000)).publisher:
+        trainer.publish()
+    for host in hosts[:2]:  # One is the first host, and one is not.
+        worker = weightrelay.attach(local.config_path, host)
+        with pytest.raises(MemoryError), worker.loader() as loader:
+            _load(loader)
+            raise MemoryError
+        all_show("stale", "has died")
+        with worker.loader() as loader:
+            _load(loader)  # The replica still grants pins, or no loader could recover.
+            all_show("serving")
+
+
+@pytest.mark.xfail(strict=True, raises=Stale, reason="only the worker's memory has that death")
+def test_a_restarted_worker_remembers_that_its_loader_has_died(launch: Launch) -> None:
+    local = launch()
+    with (trainer := Trainer(local, 100_000)).publisher:
+        trainer.publish()
+    worker = weightrelay.attach(local.config_path, WORKER)
+    with pytest.raises(MemoryError), worker.loader() as loader:
+        _load(loader)
+        raise MemoryError
+    wait_until(lambda: _shows(local, WORKER, "stale", "has died"), "the death")
+    local.kill(WORKER)
+    local.start(WORKER)
+
+    def has_settled() -> bool:
+        return _shows(local, WORKER, "serving") or _shows(local, WORKER, "stale", "has died")
+
+    wait_until(has_settled, "the restarted worker")
+    if local.status(WORKER)["version"]:
+        raise Stale("it is ready, though nothing has loaded its weights")

@@ -82,6 +82,9 @@ class Holding(_Record, frozen=True):
     engine_failures: Natural = 0  # consecutive failures of the host's own engine
     # A host with a single buffer names the version in it, until it is ready to overwrite it.
     only_copy: Entry | None = None
+    # This says why a program that loads the host's part can't serve. Unlike `refusal`, it must stop
+    # no pin, since that program needs one to recover.
+    program_trouble: Text | None = None
 
     def bitmap(self, entry: Entry, layout: Layout) -> bytes | None:
         """Returns the bitmap of the host's tensors in that version, as in `Selection.bitmap`."""
@@ -106,6 +109,7 @@ class Order(_Record, frozen=True):
     engine_trouble: Text | None = None  # why its engine takes no request, though pins are granted
     # A first host with a single buffer names the version in it, until it begins to overwrite it.
     only_copy: Entry | None = None
+    unloaded: Wait | None = None  # a host that has `program_trouble`, which may be the first
 
 
 class PinQuestion(_Record, frozen=True):

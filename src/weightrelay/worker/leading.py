@@ -213,4 +213,5 @@ class Leading:
             is_link_outdated=link.is_outdated(),
             engine_trouble=trouble and trouble[:MAX_TEXT],
             only_copy=self._buffers.only_copy,
+            unloaded=self._replica.unloaded(),
         )

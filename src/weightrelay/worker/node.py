@@ -25,7 +25,7 @@ from weightrelay.net.keyring import Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import Read
 from weightrelay.protocol.replica import Host, PinQuestion
-from weightrelay.protocol.reports import RESTARTING, Condition
+from weightrelay.protocol.reports import MAX_TEXT, RESTARTING, Condition
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
@@ -76,6 +76,7 @@ class Worker:
             self._buffers,
             lambda: self.admission.check_host(now_s()),
         )
+        self.replica.program_trouble = self._program_trouble
         self._leading = Leading(self.replica, self._watcher, self._buffers, settings.stop_timeout_s)
         self._following = Following(self.replica, self._leading, client, self._buffers)
         self._builder: Builder | FixedBuilder
@@ -185,6 +186,19 @@ class Worker:
 
     async def check_ready(self) -> None:
         await self.admission.check_ready(self.admission.programs.served_version())
+        self._check_replicas_programs()
+
+    def _program_trouble(self) -> str | None:
+        try:
+            if version := self.admission.programs.served_version():
+                self.admission.check_host(now_s(), version)
+        except Stale as error:
+            return str(error)[:MAX_TEXT]
+        return None
+
+    def _check_replicas_programs(self) -> None:
+        if self.replica.is_split and (wait := self.replica.unloaded()):
+            raise Stale(wait.reason)
 
     def routes(self) -> Routes:
         rollouts = Rollouts(self.admission)
@@ -227,6 +241,7 @@ class Worker:
         # Check the buffers first, since their trouble causes any other.
         self.admission.check(now_s())
         self.admission.check(now_s(), self.admission.programs.served_version())
+        self._check_replicas_programs()
 
     def _condition(self) -> Condition:
         refusal = None

@@ -72,6 +72,7 @@ class Replica:
         # This is the last first host that this host has known of.
         self.first_host = None if self.is_split else self.host
         self.has_engine_rollouts: Callable[[], object] = bool
+        self.program_trouble: Callable[[], str | None] = lambda: None  # See `Holding`.
         # This is used on the first host.
         self.engine_trouble: Callable[[], str | None] = lambda: None
         self.engine_failures = 0  # This counts consecutive failures of this host's engine.
@@ -179,6 +180,14 @@ class Replica:
         """Returns how the other hosts keep this host from the head, or None if they don't."""
         wait = self._unconnected() or self.agreement.delay(self.held())
         return wait.reason if wait else None
+
+    def unloaded(self) -> Wait | None:
+        """Returns a host whose own program can't serve. Only reports use this, and no admission."""
+        if not self.is_first:
+            return self.agreement.order.unloaded if self.agreement.order else None
+        troubles = {it.host: it.program_trouble for it in self.agreement.others.values()}
+        troubles[self.host] = self.program_trouble()
+        return next((Wait.on([host.name], why) for host, why in troubles.items() if why), None)
 
     def status(self) -> dict[str, object]:
         wait = self.wait() or self.agreement.delay(self.held())
@@ -359,6 +368,7 @@ class Replica:
             self._failed_at == held.newest,
             self.engine_failures,
             None if buffers.is_ready_to_overwrite or buffers.damaged else buffers.only_copy,
+            self.program_trouble(),
         )
 
 
