@@ -20,7 +20,24 @@ These are the seconds until both relays offer the delta, with the copies that we
 | The same, 3 | 3.16 | 2.69 | |
 | The target | 2.5 (1.1) | 1.8 (1.1), and 2.2 with loss | 1.8 (1.1) |
 
-**Every run without loss misses its target in time,** and the first delta also misses that in copies. With loss, two runs of three meet the 2.2 s after a rest.
+**At 35b72c0f, every run without loss misses its target in time,** and the first delta also misses that in copies. With loss, two runs of three meet the 2.2 s after a rest.
+
+At 024b7613, which [checks a pack's signatures in one call](terabyte-timed.md#the-checks-waited-for-the-gil), `python -m benchmarks.link.delta 3 3 3` ran once.
+It took 2.46 s at 1.094 copies on new connections, which meets both targets. After the rests it took 1.80, **1.95 and 1.85 s**, at 1.048 copies.
+
+## One terabyte
+
+`python -m benchmarks.terabyte --runs 1` ran three times at 024b7613, and every byte was right. The target is 15 s.
+
+| Seconds | Stored | Published | The link is done | Swapped |
+|---|---|---|---|---|
+| Run 1 | 14.0 | 14.5 | 16.9 | **17.33** |
+| Run 2 | 14.7 | 15.3 | 16.8 | **17.02** |
+| Run 3 | 13.2 | 13.7 | 15.6 | **15.96** |
+
+## The slowest versions
+
+[The page on the tail](tail.md#the-second-run) has both runs of 300 versions in full.
 
 ## Patches and joins
 

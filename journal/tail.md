@@ -97,3 +97,20 @@ That benchmark's worker has no engine, so it does have two buffers. But `--only-
 The likelier cause is memory that the VM had never touched: the slow join spent 48 processor seconds in the kernel, and one into used memory took 4.21 s in place of 5.50.
 
 We did not try taking all the pages before the first swap, which would have made every join longer by the same seconds.
+
+## The second run
+
+This is 024b7613, with that fix, and with seeds 1086504183 and 729890822. The VM's host withheld 548 processor seconds of 7,331, against 22 in the first run.
+
+| Versions | Median | 99th percentile | Worst | Over twice the median |
+|---|---|---|---|---|
+| 300 | 2.26 s | 5.76 s | 7.82 s | 7 |
+
+Every byte was right, and none of 124,546 rollouts was wrong, failed or refused. The longest of 22 joins took 31 s. A crash added at most 1.5 s, and a hang 2.1 s.
+
+- **The fix worked.** The 18 versions that came first after a join had a median of 2.4 s, and none took over twice the run's median except two dense steps.
+- Six of the seven slow versions were the dense steps, of 113 to 116 MB, which took 5.6 to 6.0 s.
+- **We did not find the cause of the slowest.** Version 3 of fleet b took 7.8 s with nothing else going on. It crossed once, but 6.4 s passed between the end of coding and the end of crossing.
+  The withheld processor time is one candidate. Another is whatever made [two deltas cross late](peers.md#every-run) beside NeMo RL.
+- **The trainer exceeded its goal of 2,400 MB beside the model** in both fleets, with a peak of 2,438 MB. It had met that goal in the first run, and we don't know why it didn't here.
+  A store peaked at 360 MB, a relay at 381 and a worker at 4,398, so the first run's large relay did not recur.

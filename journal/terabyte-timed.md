@@ -82,6 +82,11 @@ Only its approval counts. If it fails, or this Python hides its OpenSSL, each pi
 | And three threads that check | 16.7 | 17.6 | 18.2 | 1.06 |
 | **Kept:** and one call for a pack's signatures | 13.3 | 14.7 | **14.9** | 1.05 |
 
-Each ran once on that VM, with the timers of the stages in the stores, and every byte was right. **One run of 14.9 s meets the target of 15 s with no margin.**
+Each ran once on that VM, with the timers of the stages in the stores, and every byte was right. **The 14.9 s are one run of an instrumented build, and are not the figure:** [the final code missed the target](#three-runs-of-the-final-code) on another VM.
 A check now takes 22 to 24 ms, and a write 17 to 19 ms for 6 ms of processor time. Each store's threads still queue for 24 to 27 s on its five cores, and a relay's loop is busy for 7.5 to 8.8 s.
 Checking one signature for each pack would save a store 4 s more, but it changes what a store vouches for, so we did not build it.
+
+## Three runs of the final code
+
+At 024b7613, [three runs](final-figures.md#one-terabyte) on another idle 32-core VM took 17.33, 17.02 and 15.96 s, and every byte was right. **So the target of 15 s is missed.**
+The stores had the delta after 13.2 to 14.7 s. One relay's link trailed them by 2 to 3 s, where the link had ended 1.4 s after them in the run above.
