@@ -268,7 +268,7 @@ class Client:
                 try:
                     channel = await dial(call, self.keys, peer, address, path, data_bytes)
                 except Unanswered:  # HTTP can tell why, since any release answers it.
-                    await self.request(address, "GET", "/healthz", timeout_s=None)
+                    await self.request(address, "GET", "/healthz", timeout_s=None, keep_alive=False)
                     raise
                 except Declined:
                     self._liveness.blame(address)

@@ -231,7 +231,9 @@ class HeadWatcher:
         before, asked_at_s = self.state, now_s()
         known = messages.encode(before)
         # A relay should keep few connections over the link, so a hedged request closes its own.
-        send = partial(self._client.request, keep_alive=store == self._stores.addresses[0])
+        # So does every read until a head is confirmed, since the first store often changes by then.
+        is_settled = self._notification is not None and store == self._stores.addresses[0]
+        send = partial(self._client.request, keep_alive=is_settled)
         head, state = await ask_head(
             self._client, store, root, self._timeout_s, known=known, send=send
         )
