@@ -35,3 +35,10 @@ Hooks pause the observer in the model's trunk. A backward pass keeps the modes t
 The head then stays in FP32 for the run, since each change of layout costs a keyframe. A first try gave the hook `always_call`, which made torch.compile compile the model again at every step.
 
 A pass of a Llama with 16 tiny layers took 80 ms of processor time so, against 68 ms unobserved, on a busy machine. That is about 0.7 ms for each layer, whatever its size.
+
+## Two threads left torch's flags set
+
+`test_a_compiled_model_is_not_compiled_again_at_each_step` failed once in a whole run, with three graphs. Hooks were not the cause, as we first guessed.
+A probe after other tests showed it again just after a test that publishes from two threads. Each dispatch mode saves and restores flags that torch keeps for the whole process, and the publisher's checks enter such a mode.
+If two threads overlap there, the one that leaves last restores "in a mode" for good, and torch's guards then fail under the observer at every step. No result changes.
+The overlap is rare, and six repeats of that test had none. Forcing it failed the first test. The publisher now lets one thread at a time into its modes.

@@ -1,15 +1,20 @@
 """The observer tells which losses multiply by the unrounded head, and leaves them as they are."""
 
+import threading
 from collections.abc import Callable
 from typing import Any
 
 import pytest
 import torch
 from torch.nn.functional import linear
-from torch.utils._python_dispatch import _get_current_dispatch_mode_stack
+from torch.utils._python_dispatch import (
+    _get_current_dispatch_mode_stack,
+    is_in_any_mode_without_ignore_compile_internals,
+)
 from torch.utils.checkpoint import checkpoint
 from torch.utils.flop_counter import FlopCounterMode
 
+from weightrelay.publisher.torch.draws import OwnDraws
 from weightrelay.trainers.head_precision import HeadObserver
 
 Logits = Callable[[Any, Any], Any]
@@ -109,3 +114,19 @@ def test_a_compiled_model_is_not_compiled_again_at_each_step() -> None:
         compiled(torch.ones(8)).sum().backward()
         observer.stop()
     assert len(graphs) == 1
+
+
+def test_two_threads_that_publish_leave_compiled_code_as_it_was() -> None:
+    has_entered, has_left = threading.Event(), threading.Event()
+
+    def enter_and_leave_later() -> None:
+        with OwnDraws():
+            has_entered.set()
+            has_left.wait()
+
+    with OwnDraws():
+        (other := threading.Thread(target=enter_and_leave_later)).start()
+        has_entered.wait(0.5)  # This gives it the chance to overlap.
+    has_left.set()
+    other.join()
+    assert not is_in_any_mode_without_ignore_compile_internals()
