@@ -442,6 +442,37 @@ A review then tightened two of these changes, and ran each once on three cores. 
 - E2's check had skipped every version beside any failed engine. It now allows 13 s more beside an engine that hangs, and nothing more beside one that is dead or fails its load. That gave 30 cases for 27, in `several_engines` with seed 738111.
 - With two buffers, `hostile_gateway` no longer covered an engine's default settings. `hostile_gateway_with_one_buffer` does, without the pins (seed 191367).
 
+## Run 55, at 48df83c6
+
+All 91 scenarios ran on one commit, with seed 156517, 12 at once on 32 shared cores, in 20 minutes. There were 853 faults, 1,564 publishes, 88,343 rollouts and 12,916 pins.
+**It lost no version, and gave no wrong bits, wrong tag or step back.** Of the 90 promises that it exercised, 83 held, seven were broken, and none was unsure. All 90 lies were caught, and no scenario failed by itself.
+Those that held are B1 to B7, B9 to B12, B14 to B18, R1 to R4, U1 to U6, E1 to E4, E6, and every D that is neither in this table nor [unchecked](#what-run-55-does-not-check).
+
+| Scenario | Promises | What happened | At fault |
+|---|---|---|---|
+| `restart_waves` | B8, 10 cases | The second wave served after up to 43.5 s. | [T45](bugs/t45-waves.md), open |
+| `waves_beside_parted_relays` | B8, 6 cases; D14, 7 | The second wave served after up to 39.2 s, and refused pins once another version had come. | T45, open |
+| | E5, 35 cases | **New.** Of six workers, 1, 2 and 4 restarted first, where the check expects 1, 2 and 3. Worker 4's rollouts waited up to 18 s, and got the new version. The other three went on serving. | The relays, open. Each picks the wave from the workers that it has lately heard of. Their lists probably differed, which we did not trace. |
+| `slow_relay` | B13, 4 cases | Four deltas cost 1.25 to 1.38 copies beside a relay that crawled both ways. | [T42](bugs/t42-a-slow-relay-s-pieces.md), open |
+| `cold_region` | B8, 10 cases; D15, 9; U7, 1 | Nine workers missed their 90 s, by up to 3 s. A version that was published 55 s into the start took up to 38.6 s. | [The link's limit](bugs/t44-cold-region.md#what-no-fix-can-remove) |
+| | D38, 1 case | **New.** `status` exited with 1 and said that no worker serves, 65 s into that start. That was true. | The check, which credits emptied workers with the version that they had before. It is unchanged. |
+| `cold_region_in_faults` | B8, 5 cases; D15 and U7, 1 each | One worker served just after its 90 s. A version that was published 54 s into the start took up to 36.1 s. | The link's limit |
+
+Two fixes came after this run: [a relay's idle connections](bugs/x-hedged-reads-left-connections.md#again-from-the-relays-start), and [a lock round the publisher's use of torch](head-precision.md#two-threads-left-torchs-flags-set).
+With both, at a447bdd3, only `stores` was run again (run 56, the same seed, on two cores). It had 12 faults, 20 publishes and 704 rollouts, and all its 26 promises held.
+
+**E2's check had a second reading.** It judges every record with one engine to a worker as it did at 35b72c0f. It is looser in one case, which only `several_engines` has: beside an engine that hangs, a swap gets 22 s and not 9 s.
+The 13 s between them are [the design's own wait](several-engines.md), and B8's 30 s still apply.
+
+### What run 55 does not check
+
+Each of the five promises that the system was built for has a check. [Other tests](../tests/promises.md) cover most of what follows.
+
+- B19, D30, D34, D40, D42, D44, D49, D50, D52, D54, D55 and R5 to R7 have no check. D51, D53 and D56 have no verdict of their own, and count only in part under B8, B17 and D39.
+- Some are checked in part. D19 has no liar, D27 no wrapper or LoRA, D38 no `expected_workers`, D39 only outsiders, D43 no etcd, D57 no `fp8_block_ue8m0`, and R1 no later stage's pin.
+- No scenario has a real engine, a router or a `Loader`. No model is over 84 MB, and no region has over 12 workers, so nothing here shows a promise at full size.
+- What only the manual's other pages promise has no verdict. An earlier list counted 126 such promises.
+
 ## How long it takes
 
 In seconds, with the cluster's start: 204 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.
