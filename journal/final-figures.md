@@ -39,6 +39,26 @@ It took 2.46 s at 1.094 copies on new connections, which meets both targets. Aft
 
 [The page on the tail](tail.md#the-second-run) has both runs of 300 versions in full.
 
+## The stand-in
+
+`benchmarks.fleet --profile standin --versions 4 --seed N --compare none --rest 3` ran with the seeds 88131 to 88133. Each cell is the median of three deltas, with the worst in brackets. Every byte was right. The first version has no `--compare`.
+
+| Idle 32-core VM | Code | Its benchmark | Seconds |
+|---|---|---|---|
+| A, in turn | 9ee478a4 | its own | 2.95 (4.31), 4.15 (5.09), 4.27 (4.70) |
+| A | cd62d906 | its own | 2.97 (3.05), 3.39 (3.56), 3.50 (3.63) |
+| A | 9cd58aa | its own | 6.24 (6.28), 6.35 (6.79), 7.87 (8.34) |
+| B, in turn | a447bdd3 | its own | 4.20 (4.51), 3.75 (4.07), 3.72 (4.47) |
+| B | 35b72c0f | its own | 3.23 (3.34), 2.99 (3.01), 3.17 (3.24) |
+| C | 4d8aba31 | that of 35b72c0f | 4.47 (8.29), 3.21 (3.34), 3.16 (3.68) |
+
+VM A looked like a regression, and B placed it after 35b72c0f. The slow runs on B all had a `drain` stage that ended 0.5 to 1.2 s after the last piece: a worker waited for long rollouts to leave its standby buffer. We first suspected two changes of the worker.
+On C the new code ran under the older benchmark, and showed no `drain` stage. So the benchmark's change brought that wait. Its comparison of the workers' bytes became quicker for the tail's scenario, and we infer that the next version therefore comes while rollouts still pin the version before. The default rest of 10 s was not timed.
+
+The first run on C was slow for another reason. Its crossing ended 1.4 s after the commit at the median, and 4.4 s after it at worst. We have not found the cause, and [the tail](tail.md#the-second-run) and [the runs beside NeMo RL](peers.md#nemo-rl-on-shaped-links) had such a late crossing too. None of the three runs of 35b72c0f on B had one, which is too few to rule out a regression.
+
+Earlier, 43e3580f took 3.25, 2.92 and 3.05 s in turn with cd62d906, which took 3.03, 3.43 and 3.66 s.
+
 ## Patches and joins
 
 Each command ran once at 3b9f1ba2, and every byte was right.

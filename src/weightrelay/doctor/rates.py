@@ -33,4 +33,4 @@ KEYFRAME_OVER_LINK = 1.21  # times its bytes' time. journal/earlier-figures.md: 
 
 # Beyond this size, `plan` prints this warning. journal/terabyte-timed.md.
 LARGEST_CHECKED_GB = 142
-BEYOND_CHECKED = "1 TB of experts took 20 s in one run, with all nodes on one machine"
+BEYOND_CHECKED = "1 TB of experts took 16 to 17 s, with all nodes on one machine"
